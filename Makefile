@@ -124,7 +124,7 @@ lint-tidy: build-all test-packages
 	@sed -E 's/-Winvalid-pch (-x c\+\+-header )?-include [^ ]+//' build/compile_commands.json \
 		>build/lint/compile_commands.json
 	@echo $(TIDY_FILES) | $(BACKGROUND) xargs -r -n 1 -P $(JOBS) clang-tidy-22 -p build/lint -quiet \
-		>build/clang-tidy.log 2>&1 || { grep -A4 -E '(error|warning): ' build/clang-tidy.log; exit 1; }
+		--extra-arg=-I$(CURDIR) >build/clang-tidy.log 2>&1 || { grep -A4 -E '(error|warning): ' build/clang-tidy.log; exit 1; }
 
 deb: build
 	$(INSTALL_PACKAGES) $(DEB_PACKAGES)

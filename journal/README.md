@@ -54,6 +54,8 @@ The problem, each option with its numbers, and the choice.
 - [mass-faults](design/mass-faults.md): The leader's work in a mass fault
 - [node-authentication](design/node-authentication.md): Authentication between nodes
 - [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
+- [ownership](design/ownership.md): Exclusive ownership
+- [ownership-in-the-gateway](design/ownership-in-the-gateway.md): Ownership in the gateway
 - [recovery-grants](design/recovery-grants.md): Bandwidth grants
 - [recovery-guards](design/recovery-guards.md): What each guard of recovery gains
 - [recovery-ledger](design/recovery-ledger.md): One ledger for the space that recovery takes

@@ -209,8 +209,8 @@ void overwrite_lost_blocks(Cluster& cluster, Workload& workload) {
     if (blocks.empty() || is_deleted(guest)) {
       continue;
     }
-    workload.attach_volume(guest);
-    workload.wait_until_idle("liveness of an attach with lost blocks");
+    Workload::restart_guests(guest.get_volume());
+    workload.wait_until_idle("liveness of a restart with lost blocks");
     for (const Interval range : blocks.get_intervals()) {
       const Interval sectors{range.begin * kBlockSize / kSectorSize,
                              range.end * kBlockSize / kSectorSize};

@@ -57,6 +57,8 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
        Role::kGateway, 2},
       {"fault.attach_volume", [](Self& self, NodeId) { self.users_.attach_volume(); }, Role::kNone,
        1},
+      {"fault.hand_over_volume", [](Self& self, NodeId) { self.users_.hand_over_volume(); },
+       Role::kNone, 1},
       {"fault.reconnect_guest", [](Self& self, NodeId) { self.users_.reconnect_guest(); },
        Role::kNone, 3}};
 }
@@ -246,7 +248,8 @@ void FaultInjector::schedule_fault() {
           {MessageType::kAppend, MessageType::kWriteReply, MessageType::kServerCommands,
            MessageType::kServerCommands, MessageType::kServerReports, MessageType::kLogRequest,
            MessageType::kBlockReply, MessageType::kLeaseGrant, MessageType::kRegistration,
-           MessageType::kChangeRequest, MessageType::kChangeRequest});
+           MessageType::kChangeRequest, MessageType::kChangeRequest, MessageType::kOwnershipRequest,
+           MessageType::kOwnershipReply});
     }
     timer_.start(trigger_ ? 2 * mean_interval_ : 0ns, [this] { inject_fault(NodeId::kNone); });
   });

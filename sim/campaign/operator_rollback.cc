@@ -104,6 +104,7 @@ class OperatorRollback {
   // Writes fewer or more records than were discarded, before and while the other servers return.
   void finish() {
     execute_until_accepted("resume_recovery {}");
+    restart_stopped_guest();
     workload_.read_volumes();
     std::vector<NodeId> servers = cluster_.list_nodes(Role::kStorage);
     for (int round = 0; round < 6; ++round) {
@@ -182,6 +183,19 @@ class OperatorRollback {
     discard_writes();
     cluster_.start_node(survivor_);
     return others;
+  }
+
+  // A guest that has seen a discarded write must not continue.
+  void restart_stopped_guest() {
+    std::set<IoStatus>& expected_errors = get_guest().get_volume().expected_errors;
+    expected_errors.insert(IoStatus::kRolledBack);
+    workload_.read_volumes();
+    require(get_guest().get_last_status() == IoStatus::kRolledBack || !discarded_image_,
+            "rollback: the guest of discarded writes has read with status={}",
+            std::to_underlying(get_guest().get_last_status()));
+    expected_errors.erase(IoStatus::kRolledBack);
+    get_guest().restart();
+    workload_.wait_until_idle("liveness of a restart after a rollback");
   }
 
   void discard_writes() {

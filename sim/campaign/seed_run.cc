@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "chain/session_table.h"
 #include "sim/campaign/damage_injector.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/healing_check.h"
@@ -23,6 +22,8 @@ constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
 constexpr std::uint64_t kReserveCheckInterval = 32;  // In seeds.
 constexpr Duration kFailoverTimeout = 20s;
+// The timeouts of a first access and of a silent owner, on a clock that is 5% slow.
+constexpr Duration kHostLossTimeout = 35s;
 constexpr Duration kSettlingDelay = 2s;  // Until every commit is durable and confirmed.
 
 ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_options) {
@@ -58,6 +59,7 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   options.server_bandwidth = random.draw_choice({256 * kKiB, kMiB, 64 * kMiB});
   options.zone_bandwidth = options.server_bandwidth * random.draw_choice({1, 4});
   options.replace_delay = random.draw_choice<Duration>({500ms, 3s, 10min});
+  options.initial_format = random.draw_chance(0.15) ? Format::k2 : kMaxFormat;
   // Progress at a bound needs space for a backfill, which the space oracle does not model.
   if (options.capacity_blocks == kLargeCapacityBlocks) {
     options.limits = {.max_gap_count = random.draw_choice({1UL, 2UL, options.limits.max_gap_count}),
@@ -101,7 +103,7 @@ class SeedRun {
     wait_for_servers();
     const bool has_overload = !is_space_scarce() && random_.draw_chance(0.1);
     if (!has_overload && !is_space_scarce() && cluster_.get_options().server_count > kCopyCount &&
-        random_.draw_chance(0.1)) {
+        cluster_.get_options().initial_format == kMaxFormat && random_.draw_chance(0.1)) {
       using enum RollbackKind;
       run_operator_rollback(cluster_, workload_,
                             random_.draw_choice({kConfirm, kLoneWitness, kForcedRebuild,
@@ -117,6 +119,9 @@ class SeedRun {
     }
     if (!is_space_scarce() && random_.draw_chance(0.1)) {
       check_lasting_fault();
+    }
+    if (!is_space_scarce() && random_.draw_chance(0.1)) {
+      check_host_loss();
     }
     if (!is_space_scarce() && cluster_.get_options().server_count > kCopyCount &&
         cluster_.get_options().replace_delay < 1min && random_.draw_chance(0.2)) {
@@ -163,10 +168,8 @@ class SeedRun {
       if (random_.draw_chance(0.6)) {
         gateways = {random_.draw_element(gateways)};
       }
-      // A few runs have more clients than the session table holds.
-      for (std::uint64_t extra_count = random_.draw_chance(0.02)
-                                           ? SessionTable::kMaxSessionCount
-                                           : random_.draw_choice({0U, 0U, 0U, 1U, 2U});
+      for (std::uint64_t extra_count =
+               random_.draw_chance(0.02) ? 16 : random_.draw_choice({0U, 0U, 0U, 1U, 2U});
            extra_count > 0; --extra_count) {
         gateways.push_back(NodeId{random_.draw_element(gateways)});
       }
@@ -176,7 +179,10 @@ class SeedRun {
                              .large_share = random_.draw_choice({0.0, 0.01}),
                              .queue_depth = random_.draw_chance(0.02)
                                                 ? kRequestWindow + 20
-                                                : random_.draw_choice({1U, 4U, 16U})};
+                                                : random_.draw_choice({1U, 4U, 16U}),
+                             .unidentified_share = random_.draw_choice({0.0, 0.0, 0.25}),
+                             .restart_share = 0.3,
+                             .disturbs_owner = true};
       const std::uint64_t block_count = is_space_scarce() ? 120 : random_.draw_choice({4, 24, 80});
       workload_.create_volume(block_count, gateways, mix, expected_errors);
     }
@@ -189,9 +195,6 @@ class SeedRun {
     Guest& guest = random_.draw_element(workload_.get_guests());
     const std::uint64_t count = random_.draw_between(1, 2 * guest.get_mix().queue_depth);
     guest.queue_operations(count);
-    if (guest.get_last_status() == IoStatus::kFenced && random_.draw_chance(0.1)) {
-      guest.reopen();
-    }
     return count;
   }
 
@@ -209,6 +212,39 @@ class SeedRun {
     injector_.inject_lasting_fault();
     check_progress("liveness during a lasting fault");
     injector_.stop();
+  }
+
+  // A guest that starts on another host writes in time, while the owner's host is cut off with
+  // writes in transit.
+  void check_host_loss() {
+    Guest& owner = random_.draw_element(workload_.get_guests());
+    std::vector<Guest*>& guests = owner.get_volume().guests;
+    const auto successor = std::ranges::find_if(
+        guests, [&](const Guest* guest) { return guest->get_gateway() != owner.get_gateway(); });
+    if (successor == guests.end()) {
+      return;
+    }
+    count_probe("sim.host_loss_checked");
+    wait_until_healthy(cluster_);
+    Workload::restart_guests(owner.get_volume());
+    workload_.wait_until_idle("liveness of a restart");
+    owner.write({0, 1});
+    workload_.wait_until_idle("liveness of a first write");
+    owner.queue_operations(10);
+    world_.run_for(random_.draw_duration(0s, 5ms));
+    cluster_.get_network().isolate(owner.get_gateway());
+    world_.run_for(kSettlingDelay);
+    Guest& guest = **successor;
+    guest.restart();
+    const auto is_idle = [&] { return guest.is_idle(); };
+    require(world_.run_until(is_idle, kFailoverTimeout), "liveness of a restart on another host");
+    guest.write({0, 1});
+    require(world_.run_until(is_idle, kHostLossTimeout) && guest.get_last_status() == IoStatus::kOk,
+            "ownership: the write on {} has status={} after the loss of the owner's host",
+            guest.get_gateway(), std::to_underlying(guest.get_last_status()));
+    cluster_.get_network().heal();
+    workload_.wait_until_idle("liveness after the loss of a host");
+    world_.run_for(2 * cluster_.get_options().network.connection_timeout);
   }
 
   // Invariant I9: no chain loses a member while hosts, disks and links are merely slow, except
@@ -304,7 +340,16 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
+    Duration upgrade_time =
+        cluster_.get_options().initial_format != kMaxFormat && random_.draw_chance(0.8)
+            ? random_.draw_duration(world_.get_time(), end_time)
+            : Duration::max();
     while (world_.get_time() < end_time) {
+      if (world_.get_time() >= upgrade_time) {
+        count_probe("sim.format_upgraded");
+        cluster_.upgrade_config_replicas();
+        upgrade_time = Duration::max();
+      }
       const Duration mean_delay = duration * queue_burst() / kMinOperationCount;
       world_.run_for(random_.draw_duration(0ns, 2 * mean_delay));
     }
@@ -350,20 +395,19 @@ class SeedRun {
   // Three copies need not fit on the remaining servers until the guests have released space.
   void trim_volumes() {
     for (Guest& guest : workload_.get_guests()) {
-      if (!guest.get_volume().expected_errors.contains(IoStatus::kDeleted)) {
-        guest.zero({8, guest.get_volume().checker.get_sector_count()});
+      if (GuestVolume& volume = guest.get_volume();
+          &guest == volume.guests.front() && !volume.expected_errors.contains(IoStatus::kDeleted)) {
+        Workload::restart_guests(volume);
+        wait_for_guests("liveness of a restart on full disks");
+        guest.zero({8, volume.checker.get_sector_count()});
+        wait_for_guests("liveness of a trim on full disks");
       }
     }
-    wait_for_guests("liveness of a trim on full disks");
   }
 
   void check_healed_cluster() {
     if (is_space_scarce()) {
-      for (Guest& guest : workload_.get_guests()) {
-        workload_.attach_volume(guest);
-        wait_for_guests("liveness of an attach on full disks");
-        trim_volumes();
-      }
+      trim_volumes();
     }
     wait_until_healthy(cluster_);
     if (const NodeId server = injector_.get_damaged_server(); server != NodeId::kNone) {

@@ -78,6 +78,8 @@ void UserActions::reuse_name(NodeId gateway) {
 
 void UserActions::attach_volume() { workload_.attach_volume(draw_guest()); }
 
+void UserActions::hand_over_volume() { workload_.hand_over_volume(draw_guest()); }
+
 void UserActions::reconnect_guest() {
   draw_guest().reconnect(
       random_.draw_choice({Disconnect::kClean, Disconnect::kInterrupted, Disconnect::kSocketClosed,

@@ -23,6 +23,7 @@ class UserActions {
   // Deletes a volume under its guests, and creates another with its name for a guest on `gateway`.
   void reuse_name(NodeId gateway);
   void attach_volume();
+  void hand_over_volume();
   void reconnect_guest();
   // Confirms the other member of each chain of two in which `victim` has turned out to be no
   // witness. No other wait for a witness may need the operator.

@@ -78,14 +78,17 @@ void OpenLoop::fill_volume(Source& source, std::size_t index) {
   Volume& volume = *source.volumes[index];
   const std::size_t number = &volume - volumes_.data();
   Gateway& gateway = *zone_.get_node(volume.gateway).gateway;
-  gateway.find_volume(fmt::format("v{}-{}", number / kMaxCreateCount, number % kMaxCreateCount), {},
-                      [&, this, index](const Result<proto::VolumeSpec>& spec) {
+  proto::ClientIdentity identity;
+  identity.set_program(fmt::format("guest {}", number));
+  identity.set_process(identity.program());
+  gateway.find_volume(fmt::format("v{}-{}", number / kMaxCreateCount, number % kMaxCreateCount),
+                      identity, [&, this, index, identity](const Result<proto::VolumeSpec>& spec) {
                         if (!spec) {
                           fill_volume(source, index);
                           return;
                         }
                         volume.id = spec->id();
-                        volume.attachment = gateway.attach_volume(volume.id, {});
+                        volume.attachment = gateway.attach_volume(volume.id, identity);
                         volume.attachment->write(0, make_blocks(volume.id, 0, volume.blocks.size()),
                                                  [this, &source, index](const IoResult&) {
                                                    --pending_count_;

@@ -19,10 +19,6 @@ std::uint64_t get_member_bits(const proto::Volume& volume) {
   return members;
 }
 
-bool is_guest_write(Operation operation) {
-  return operation == Operation::kWrite || operation == Operation::kZero;
-}
-
 }  // namespace
 
 void InvariantMonitor::handle_process_start(NodeId server) { prepared_epochs_.erase(server); }
@@ -33,10 +29,16 @@ void InvariantMonitor::handle_sent_message(const Message& message) {
   }
   switch (message.type) {
     case MessageType::kWriteRequest:
-      record_write_request(get_header<WriteRequest>(message));
+    case MessageType::kVersion2Request:
+      if (const auto request = find_write_request(message)) {
+        record_write_request(*request);
+      }
       break;
     case MessageType::kWriteReply:
-      check_write_reply(message.sender, get_header<WriteReply>(message));
+    case MessageType::kVersion2Reply:
+      if (const auto reply = parse_write_reply(message.type, message.body)) {
+        check_write_reply(message.sender, *reply);
+      }
       break;
     case MessageType::kReadRequest: {
       const auto request = get_header<ReadRequest>(message);
@@ -132,14 +134,13 @@ void InvariantMonitor::record_change_request(NodeId head, const proto::ChangeReq
 }
 
 void InvariantMonitor::record_write_request(const WriteRequest& request) {
-  if (!is_guest_write(request.operation)) {
-    return;
-  }
   RequestState& state =
       requests_
           .try_emplace({request.session_token, request.request_number},
                        RequestState{.first_epoch = request.epoch, .volume = request.volume})
           .first->second;
+  state.is_rejected &=
+      request.acquire_index == std::exchange(state.acquire_index, request.acquire_index);
   state.last_epoch = std::max(state.last_epoch, request.epoch);
   state.data_block_count =
       request.operation == Operation::kWrite ? count_blocks(request.length) : 0;
@@ -148,12 +149,12 @@ void InvariantMonitor::record_write_request(const WriteRequest& request) {
 }
 
 void InvariantMonitor::check_write_reply(NodeId server, const WriteReply& reply) {
-  if (is_guest_write(reply.operation) &&
-      (reply.status == ReplyStatus::kNoSpace || reply.status == ReplyStatus::kFenced)) {
+  if (reply.status == ReplyStatus::kNoSpace || reply.status == ReplyStatus::kFenced ||
+      reply.status == ReplyStatus::kNotOwner) {
     requests_.at({reply.session_token, reply.request_number}).is_rejected = true;
   }
   // The gateway no longer waits for the requests up to its watermark, some of which have failed.
-  if (reply.status != ReplyStatus::kOk || !is_guest_write(reply.operation) ||
+  if (reply.status != ReplyStatus::kOk ||
       reply.request_number <= watermarks_[reply.session_token]) {
     return;
   }
@@ -339,7 +340,7 @@ void InvariantMonitor::handle_replica_removal(NodeId server, VolumeId volume) {
 }
 
 void InvariantMonitor::handle_durable_record(NodeId server, const RecordSummary& record) {
-  if (is_guest_write(record.tag.operation)) {
+  if (record.tag.is_write()) {
     requests_.at({record.tag.session_token, record.tag.request_number}).durable_servers |=
         get_server_bit(server);
   }
@@ -355,7 +356,7 @@ void InvariantMonitor::handle_committed_record(NodeId server, VolumeId volume,
   require(entry->second == record.checksum,
           "log agreement: {} committed a different record at volume={} index={}", server, volume,
           record.index);
-  if (is_guest_write(record.tag.operation)) {
+  if (record.tag.is_write()) {
     LogIndex& index =
         requests_.at({record.tag.session_token, record.tag.request_number}).committed_index;
     require(index == 0 || index == record.index,

@@ -70,6 +70,7 @@ class InvariantMonitor {
     Epoch last_epoch = 0;
     std::uint64_t data_block_count = 0;
     bool is_rejected = false;
+    LogIndex acquire_index = 0;  // With which it was last sent.
   };
   struct ReplicaState {
     Epoch last_member_epoch = 0;

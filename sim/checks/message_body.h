@@ -6,6 +6,7 @@
 #include "wire/codec.h"
 #include "wire/message_type.h"
 #include "wire/server.pb.h"
+#include "wire/write_codec.h"
 
 namespace catena::sim {
 
@@ -13,6 +14,12 @@ namespace catena::sim {
 template <typename Header>
 Header get_header(const Message& message) {
   return Buffer(message.body).take_value<Header>().value();
+}
+
+// Returns nullopt unless `message` is a write of either wire version.
+inline std::optional<WriteRequest> find_write_request(const Message& message) {
+  Buffer body = message.body;
+  return take_write_request(message.type, body);
 }
 
 template <typename Body>

@@ -23,9 +23,10 @@ bool covers_block(Interval sectors, std::uint64_t block) {
 
 Tick VolumeChecker::start_write(ClientNumber client, Interval sectors, bool is_zeroing) {
   const Tick write = history_.start_write(sectors, is_zeroing);
-  const bool is_fenced = sessions_[client].is_fenced;
-  unacknowledged_writes_[write] = {client, is_fenced};
-  if (is_fenced) {
+  ownership_.start_request(client, write, true);
+  const bool is_outdated = ownership_.is_outdated(client);
+  unacknowledged_writes_[write] = {client, is_outdated};
+  if (is_outdated) {
     history_.fence_writes(sectors, [write](Tick other_write) { return other_write == write; });
   }
   return write;
@@ -49,22 +50,13 @@ void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) 
   if (status != IoStatus::kOk) {
     PendingWrite& failed = unacknowledged_writes_.at(write);
     failed.abandon_tick = history_.take_tick();
-    failed.is_final = status == IoStatus::kFenced;
+    failed.is_final = status == IoStatus::kNotOwner;
     return;
   }
   const PendingWrite finished = unacknowledged_writes_.extract(write).mapped();
-  require(
-      !finished.must_fail,
-      "fencing: client={} got an acknowledgement for write={} of {} after a newer session wrote",
-      finished.client, write, name_);
-  for (auto& [client, session] : sessions_) {
-    if (client != finished.client) {
-      session.is_fenced |= session.is_fenced_by(write);
-    } else if (session.first_acknowledgement == 0 && session.pending_change_count == 0 &&
-               session.change_tick < write) {
-      session.first_acknowledgement = history_.take_tick();
-    }
-  }
+  require(!finished.must_fail, "ownership: write={} of {} succeeded although client={} is outdated",
+          write, name_, finished.client);
+  ownership_.finish_request(finished.client, write, history_.take_tick(), true);
   for (auto& [block, overwrite_end] : lost_blocks_) {
     if (!overwrite_end && covers_block(sectors, block)) {
       overwrite_end = history_.take_tick();
@@ -77,20 +69,26 @@ void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) 
            (entry->second.client == finished.client || entry->second.is_final) &&
            entry->second.abandon_tick != 0 && entry->second.abandon_tick < write;
   });
-  // The pending writes of an older session took effect before this one, or never.
+  // The pending writes of an outdated client took effect before this one, or never.
   history_.fence_writes(sectors, [&](Tick other_write) {
     const auto entry = unacknowledged_writes_.find(other_write);
-    return entry != unacknowledged_writes_.end() && entry->second.client != finished.client &&
-           sessions_[entry->second.client].is_fenced_by(write);
+    return entry != unacknowledged_writes_.end() &&
+           ownership_.is_outdated_by(entry->second.client, finished.client, write);
   });
 }
 
 Tick VolumeChecker::start_read(ClientNumber client) {
-  return pending_reads_.emplace(history_.start_read(), client).first->first;
+  const Tick read = history_.start_read();
+  ownership_.start_request(client, read, false);
+  pending_reads_.emplace(read, client);
+  return read;
 }
 
 void VolumeChecker::finish_read(Tick read, Interval sectors, const IoResult& result) {
   if (result.status == IoStatus::kOk) {
+    if (sectors.end > 1) {  // QEMU's geometry probe is no access.
+      ownership_.finish_request(pending_reads_.at(read), read, history_.take_tick(), false);
+    }
     std::uint64_t sector = sectors.begin;
     for (const Buffer& buffer : result.data) {
       for (std::size_t offset = 0; offset < buffer.size(); offset += kSectorSize) {
@@ -173,9 +171,7 @@ void VolumeChecker::abandon_operations(ClientNumber client) {
   });
 }
 
-void VolumeChecker::start_session_change(ClientNumber client) {
-  Session& session = sessions_[client];
-  session = {.pending_change_count = session.pending_change_count + 1};
+void VolumeChecker::unfence_writes(ClientNumber client) {
   for (auto& [tick, write] : unacknowledged_writes_) {
     write.must_fail &= write.client != client;
   }
@@ -183,12 +179,6 @@ void VolumeChecker::start_session_change(ClientNumber client) {
     const auto entry = unacknowledged_writes_.find(write);
     return entry != unacknowledged_writes_.end() && entry->second.client == client;
   });
-}
-
-void VolumeChecker::finish_session_change(ClientNumber client) {
-  Session& session = sessions_[client];
-  --session.pending_change_count;
-  session.change_tick = history_.take_tick();
 }
 
 }  // namespace catena::sim

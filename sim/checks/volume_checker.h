@@ -6,12 +6,11 @@
 
 #include "gateway/attachment.h"
 #include "sim/checks/history.h"
+#include "sim/checks/ownership_checker.h"
 
 namespace catena::sim {
 
-using ClientNumber = std::uint32_t;  // Of one run of a guest's program.
-
-// Checks what the guests of one volume observe: linearizable sectors (I2) and session fencing.
+// Checks what the guests of one volume observe: linearizable sectors (I2) and ownership.
 class VolumeChecker {
  public:
   VolumeChecker(std::string name, std::uint64_t sector_count)
@@ -41,28 +40,18 @@ class VolumeChecker {
 
   // The client's pending operations will not complete.
   void abandon_operations(ClientNumber client);
-  // Between these calls the client may get a new session, by a clean disconnect or an attach.
-  void start_session_change(ClientNumber client);
-  void finish_session_change(ClientNumber client);
+  // The client's unfinished writes may take effect again: it may be renewed or get a handover.
+  void unfence_writes(ClientNumber client);
+
+  OwnershipChecker& get_ownership() { return ownership_; }
+  Tick take_tick() { return history_.take_tick(); }
 
  private:
   struct PendingWrite {
     ClientNumber client = 0;
     bool must_fail = false;
     Tick abandon_tick = 0;  // Nonzero once it has failed or was abandoned.
-    bool is_final = false;  // It was fenced, so it took effect before `abandon_tick` or never.
-  };
-  struct Session {
-    int pending_change_count = 0;
-    Tick change_tick = 0;
-    Tick first_acknowledgement = 0;  // Of a write that started after the last change, or 0.
-    bool is_fenced = false;
-
-    // Returns whether the success of `write`, by another client, proves that client's session
-    // newer.
-    [[nodiscard]] bool is_fenced_by(Tick write) const {
-      return first_acknowledgement != 0 && first_acknowledgement < write;
-    }
+    bool is_final = false;  // It was refused, so it took effect before `abandon_tick` or never.
   };
 
   [[nodiscard]] std::uint64_t make_word(Tick write, std::uint64_t sector) const;
@@ -76,7 +65,7 @@ class VolumeChecker {
   IntervalSet recoverable_blocks_;
   std::map<Tick, PendingWrite> unacknowledged_writes_;
   std::map<Tick, ClientNumber> pending_reads_;
-  std::map<ClientNumber, Session> sessions_;
+  OwnershipChecker ownership_;
 };
 
 }  // namespace catena::sim

@@ -171,7 +171,7 @@ TEST_F(RebuildTest, ServerOfAMissedEpochIsRetiredOnlyByForce) {
 
 TEST_F(RebuildTest, EmptyOutdatedReplicaOfAMissedVolumeIsNoLeftover) {
   start_cluster({.server_count = 3, .rack_count = 6});
-  cluster_->stop_node(kFirstGateway, StopMode::kCrash);  // Even a session would be a record.
+  cluster_->stop_node(kFirstGateway, StopMode::kCrash);  // Even an open would be a record.
   workload_->create_volume(kVolumeBlocks, {kFirstGateway}, {});
   world_.run_for(5s);
   const std::vector<NodeId> chain = get_chain();
@@ -433,16 +433,15 @@ TEST_F(MissedSpecTest, CompletedImportOutlastsARepeatedImport) {
   EXPECT_EQ(get_spec(1).name(), "v1");
 }
 
-TEST_F(MissedSpecTest, RestoredAttachmentKeepsItsTime) {
+TEST_F(MissedSpecTest, LostAttachmentIsRestored) {
   const std::vector<NodeId> chain = start_with_volume(kSixServers);
-  cluster_->has_wall_clock = true;
   lose_requests(chain,
                 {fmt::format("attach_volume {{ name: 'v1' gateway: '{}' }}", kFirstGateway)});
   start_servers();
   world_.run_for(10s);
 
   EXPECT_EQ(get_spec(1).attachment_sequence(), 1);
-  EXPECT_GT(get_spec(1).attachment_time(), 0);
+  EXPECT_EQ(NodeId{get_spec(1).attached_gateway()}, kFirstGateway);
 }
 
 TEST_F(MissedSpecTest, AttachmentAfterTheRebuildSupersedesALostOne) {

@@ -300,6 +300,8 @@ TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
   world_.run_for(5s);
   ASSERT_TRUE(
       execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", chain[0])));
+  get_guest().restart();
+  workload_->wait_until_idle("restart");
   for (int round = 0; round < 3; ++round) {
     complete_write({kSectorsPerBlock, 2 * kSectorsPerBlock});
   }
@@ -309,7 +311,7 @@ TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
   cluster_->start_node(chain[1]);
   world_.run_for(3s);
 
-  const Tick prefill = 1;
+  const Tick prefill = 3;  // It follows the start and the end of the guest's handshake.
   ASSERT_EQ(damage_block(chain[0], old_checker.make_content(prefill, kFirstBlock)), 1);
   expect_read_to_wait(3s);
   complete_write(kFirstBlock);

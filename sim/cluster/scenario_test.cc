@@ -126,25 +126,6 @@ TEST_F(ScenarioTest, GuestSeesNoErrorAcrossGatewayRestartAndLongOutage) {
   EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
 }
 
-TEST_F(ScenarioTest, WriterThatWasCutOffIsFencedWhenItReturns) {
-  start_cluster({});
-  fill_volume(kVolumeBlocks, {kFirstGateway, kSecondGateway});
-  workload_->attach_volume(get_guest(0));
-  workload_->wait_until_idle("attach");
-  complete_write(kFirstBlock);
-  cluster_->get_network().isolate(kFirstGateway);
-  get_guest(0).write(kFirstBlock);
-  get_guest(1).reopen();
-  world_.run_for(1s);
-  get_guest(1).write(kFirstBlock);
-  world_.run_for(1s);
-  EXPECT_EQ(get_guest(1).get_last_status(), IoStatus::kOk);
-  cluster_->get_network().heal();
-  workload_->wait_until_idle("late write");
-  EXPECT_EQ(get_guest(0).get_last_status(), IoStatus::kFenced);
-  check_healing();
-}
-
 TEST_F(ScenarioTest, ServerOnOldDiskDecidesNothingWhileItIsTheOnlyOneRunning) {
   const NodeId server = start_with_volume()[0];
   const DiskImage old_image = cluster_->get_node(server).image;

@@ -10,11 +10,11 @@ class SpaceReserveTest : public ScenarioTest {
   static constexpr Interval kEightBlocks{0, 8 * kSectorsPerBlock};
 
   // Leaves two volumes with one copy each, and the zone with no other server.
-  SpaceReserveTest() {
+  void lose_two_servers(Duration idle_time = 1s) {
     start_cluster({.server_count = 3, .rack_count = 3});
     fill_volume(kVolumeBlocks);
     fill_volume(kVolumeBlocks);
-    world_.run_for(1s);  // A new member would have to store the uncommitted records.
+    world_.run_for(idle_time);  // A new member would have to store the uncommitted records.
     const std::vector<NodeId> chain = get_chain();
     cluster_->stop_node(chain[1], StopMode::kCrash);
     cluster_->stop_node(chain[2], StopMode::kCrash);
@@ -22,6 +22,7 @@ class SpaceReserveTest : public ScenarioTest {
 };
 
 TEST_F(SpaceReserveTest, WriteThatCannotFitHoldsNoCredit) {
+  lose_two_servers();
   cluster_->add_servers(1, 27);
   complete_write(kFirstBlock);
   get_guest(0).write({0, kMaxTransferBlockCount * kSectorsPerBlock});
@@ -38,6 +39,7 @@ TEST_F(SpaceReserveTest, WriteThatCannotFitHoldsNoCredit) {
 
 // An open bug: the only copy cannot tell whether its uncommitted records were acknowledged.
 TEST_F(SpaceReserveTest, ExpectedFailureReadWaitsUntilAServerFitsTheUncommittedWrite) {
+  lose_two_servers(500ms);  // The head still has the credit to append the write.
   get_guest().write(kEightBlocks);
   world_.run_for(1s);
   cluster_->add_servers(1, 4);
@@ -50,6 +52,7 @@ TEST_F(SpaceReserveTest, ExpectedFailureReadWaitsUntilAServerFitsTheUncommittedW
 }
 
 TEST_F(SpaceReserveTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVolume) {
+  lose_two_servers();
   // Of its 25 blocks above the reserve, the temporary member stores 8 and holds 16 as credit.
   cluster_->add_servers(1, 27);
   complete_write(kEightBlocks);

@@ -47,16 +47,25 @@ std::string describe_write(std::string_view name, const Header& header) {
 }
 
 std::string describe_client_message(const Message& message) {
-  if (message.type == MessageType::kWriteRequest) {
-    const auto request = get_header<WriteRequest>(message);
-    return fmt::format("{} watermark={} offset={} length={} reply_server={}",
-                       describe_write("WriteRequest", request), request.watermark, request.offset,
-                       request.length, request.reply_server);
+  if (const auto request = find_write_request(message)) {
+    return fmt::format("{} acquire_index={} watermark={} offset={} length={} reply_server={}",
+                       describe_write("WriteRequest", *request), request->acquire_index,
+                       request->watermark, request->offset, request->length, request->reply_server);
   }
-  if (message.type == MessageType::kWriteReply) {
-    const auto reply = get_header<WriteReply>(message);
-    return fmt::format("{} status={}", describe_write("WriteReply", reply),
-                       std::to_underlying(reply.status));
+  if (const auto reply = parse_write_reply(message.type, message.body)) {
+    return fmt::format("{} status={}", describe_write("WriteReply", *reply),
+                       std::to_underlying(reply->status));
+  }
+  if (const auto request = parse_session_request(message.type, message.body)) {
+    return fmt::format("{} operation={} token={:x} client={} generation={}",
+                       describe_header("SessionRequest", *request),
+                       std::to_underlying(request->operation), request->session_token,
+                       request->client, request->generation);
+  }
+  if (const auto reply = parse_session_reply(message.type, message.body)) {
+    return fmt::format("{} token={:x} status={} generation={}",
+                       describe_header("SessionReply", *reply), reply->session_token,
+                       std::to_underlying(reply->status), reply->generation);
   }
   if (message.type == MessageType::kReadRequest) {
     const auto request = get_header<ReadRequest>(message);
@@ -88,6 +97,15 @@ std::string describe_replication_message(const Message& message) {
 std::string describe_body(const Message& message) {
   Buffer body = message.body;
   switch (message.type) {
+    case MessageType::kOwnershipRequest:
+      return describe_protobuf<proto::OwnershipRequest>(body);
+    case MessageType::kOwnershipReply:
+      return describe_protobuf<proto::OwnershipReply>(body);
+    case MessageType::kOwnerQuery:
+    case MessageType::kOwnerQueryReply:
+      return describe_protobuf<proto::OwnerQuery>(body);
+    case MessageType::kVersion2Request:
+    case MessageType::kVersion2Reply:
     case MessageType::kWriteRequest:
     case MessageType::kWriteReply:
     case MessageType::kReadRequest:

@@ -31,25 +31,21 @@ void Workload::submit_request(const std::string& text, std::function<void(bool)>
 void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
                              const OperationMix& mix, std::set<IoStatus> expected_errors,
                              const std::string& reused_name) {
-  if (gateways.size() > 1) {
-    expected_errors.insert(IoStatus::kFenced);
-  }
   const std::uint64_t number = volumes_.size() + 1;
   const std::uint64_t size = block_count * kBlockSize;
   GuestVolume& volume = volumes_.emplace_back(
       VolumeChecker(fmt::format("v{}", number), size / kSectorSize), std::move(expected_errors));
   volume.name = reused_name.empty() ? volume.checker.get_name() : reused_name;
-  submit_request(
-      fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}", volume.name, size,
-                  number),
-      [this, &volume, gateways = std::move(gateways), mix](bool is_created) {
-        volume.id =
-            is_created ? cluster_.get_metadata().get_volume_names().at(volume.name) : VolumeId{0};
-        for (const NodeId gateway : is_created ? gateways : std::vector<NodeId>()) {
-          guests_.emplace_back(cluster_.get_world(), cluster_.get_node(gateway), volume, mix)
-              .connect();
-        }
-      });
+  submit_request(fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}",
+                             volume.name, size, number),
+                 [this, &volume, gateways = std::move(gateways), mix](bool is_created) {
+                   volume.id = is_created
+                                   ? cluster_.get_metadata().get_volume_names().at(volume.name)
+                                   : VolumeId{0};
+                   for (const NodeId gateway : is_created ? gateways : std::vector<NodeId>()) {
+                     guests_.emplace_back(cluster_, gateway, volume, mix).connect();
+                   }
+                 });
 }
 
 void Workload::delete_volume(GuestVolume& volume, std::function<void()> callback) {
@@ -70,21 +66,42 @@ void Workload::delete_volume(GuestVolume& volume, std::function<void()> callback
       });
 }
 
-void Workload::attach_volume(Guest& guest) {
+void Workload::attach_volume(Guest& guest) { submit_command("attach_volume", guest, false); }
+
+void Workload::hand_over_volume(Guest& guest) { submit_command("hand_over_volume", guest, true); }
+
+void Workload::submit_command(std::string_view operation, Guest& guest, bool is_handover) {
   GuestVolume& volume = guest.get_volume();
   if (volume.expected_errors.contains(IoStatus::kDeleted)) {
     return;
   }
-  std::vector<Guest*> candidates;
-  for (Guest& other : guests_) {
-    if (&other.get_volume() == &volume && other.get_gateway() == guest.get_gateway()) {
-      candidates.push_back(&other);
-      other.start_attach();
-    }
-  }
-  submit_request(fmt::format("attach_volume {{ name: '{}' gateway: '{}' volume_id: {} }}",
+  std::vector<Guest*> local_guests = volume.guests;
+  std::erase_if(local_guests,
+                [&](const Guest* other) { return other->get_gateway() != guest.get_gateway(); });
+  const bool has_sessions = std::ranges::any_of(volume.guests, &Guest::has_had_session);
+  const std::vector<Guest*> candidates =
+      is_handover || has_sessions ? local_guests : std::vector<Guest*>();
+  std::ranges::for_each(candidates, &Guest::start_handover);
+  volume.checker.get_ownership().start_command();
+  submit_request(fmt::format("{} {{ name: '{}' gateway: '{}' volume_id: {} }}", operation,
                              volume.name, guest.get_gateway(), volume.id),
-                 [candidates](bool) { std::ranges::for_each(candidates, &Guest::finish_attach); });
+                 [=, &volume, start = volume.checker.take_tick()](bool is_ok) {
+                   if (!is_ok) {
+                     return;
+                   }
+                   std::ranges::for_each(candidates, &Guest::finish_handover);
+                   volume.checker.get_ownership().finish_command(volume.checker.take_tick());
+                   if (!is_handover && !has_sessions &&
+                       std::ranges::none_of(local_guests, &Guest::has_started_write)) {
+                     volume.checker.get_ownership().outdate_earlier_clients(start);
+                   }
+                 });
+}
+
+void Workload::restart_guests(GuestVolume& volume) {
+  for (Guest* guest : volume.guests) {
+    guest->restart();
+  }
 }
 
 std::uint64_t Workload::get_success_count() const {
@@ -123,7 +140,7 @@ void Workload::wait_until_idle(std::string_view context, Duration timeout) {
 
 void Workload::start_full_reads() {
   for (Guest& guest : guests_) {
-    if (!guest.get_volume().expected_errors.contains(IoStatus::kDeleted)) {
+    if (!guest.has_exited() && !guest.get_volume().expected_errors.contains(IoStatus::kDeleted)) {
       guest.read({0, guest.get_volume().checker.get_sector_count()});
     }
   }

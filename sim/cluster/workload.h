@@ -25,8 +25,11 @@ class Workload {
                      const std::string& reused_name = {});
   // `callback` runs if this call has deleted the volume.
   void delete_volume(GuestVolume& volume, std::function<void()> callback = [] {});
-  // Gives the guest's volume to its gateway, as `catena volume attach` does.
+  // Run `catena volume attach` and `catena volume handover` with the guest's volume and gateway.
   void attach_volume(Guest& guest);
+  void hand_over_volume(Guest& guest);
+  // Replaces the process of each guest. Then the first guest that writes owns `volume`.
+  static void restart_guests(GuestVolume& volume);
 
   std::deque<Guest>& get_guests() { return guests_; }
   [[nodiscard]] std::uint64_t get_success_count() const;
@@ -40,6 +43,7 @@ class Workload {
 
  private:
   void submit_request(const std::string& text, std::function<void(bool is_ok)> completion);
+  void submit_command(std::string_view operation, Guest& guest, bool is_handover);
 
   Cluster& cluster_;
   std::deque<GuestVolume> volumes_;

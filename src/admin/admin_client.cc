@@ -17,6 +17,7 @@
 #include "admin/hedged_query.h"
 #include "base/assign_or_return.h"
 #include "base/backoff.h"
+#include "base/host_name.h"
 
 namespace catena {
 namespace {
@@ -33,12 +34,10 @@ std::uint64_t get_random() { return absl::Uniform<std::uint64_t>(absl::BitGen())
 
 // Returns for example "root@admin-1 via sudo by alice".
 std::string describe_caller() {
-  std::array<char, HOST_NAME_MAX + 1> host{};
-  gethostname(host.data(), HOST_NAME_MAX);
   const passwd* user = getpwuid(getuid());
   const char* sudo_user = std::getenv("SUDO_USER");
   return absl::CHexEscape(fmt::format(
-      "{}@{}{}", user != nullptr ? user->pw_name : std::to_string(getuid()), host.data(),
+      "{}@{}{}", user != nullptr ? user->pw_name : std::to_string(getuid()), get_host_name(),
       sudo_user != nullptr ? fmt::format(" via sudo by {}", sudo_user) : ""));
 }
 

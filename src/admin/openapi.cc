@@ -57,6 +57,9 @@ Json describe_field(const FieldDescriptor& field, Json& schemas) {
             {"additionalProperties", describe_value(*field.message_type()->map_value(), schemas)}};
   }
   Json schema = describe_value(field, schemas);
+  if (field.has_optional_keyword() && field.message_type() != nullptr) {
+    return {{"anyOf", Json::array({schema, Json{{"type", "null"}}})}};
+  }
   if (field.has_optional_keyword()) {
     schema["type"] = Json::array({schema["type"], "null"});
   }

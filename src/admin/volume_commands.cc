@@ -50,6 +50,13 @@ std::string format_limits(const admin::VolumeInfo& volume) {
   return fmt::format("{}, burst {} s", absl::StrJoin(limits, ", "), volume.burst_seconds());
 }
 
+std::string format_owner(const admin::VolumeInfo& volume) {
+  if (volume.has_owner()) {
+    return volume.owner().description();
+  }
+  return volume.health() == "unknown" ? "unknown" : "none";
+}
+
 void print_volume(const admin::Request& /*request*/, const admin::Response& response) {
   const admin::VolumeInfo& volume = response.volume();
   std::vector<TableRow> rows({
@@ -67,6 +74,7 @@ void print_volume(const admin::Request& /*request*/, const admin::Response& resp
       {"Retained:", join_names(volume.retained())},
       {"Limits:", format_limits(volume)},
       {"Attached:", join_names(volume.attached_gateways())},
+      {"Owner:", format_owner(volume)},
   });
   if (!volume.data_loss().empty()) {
     rows.push_back({"Data loss:", volume.data_loss()});
@@ -221,23 +229,52 @@ void add_delete_command(CLI::App& group) {
   });
 }
 
-void add_attach_command(CLI::App& group) {
-  const AdminCommand command(group, "attach",
-                             "Give a volume to a gateway and fence every other writer");
-  auto* attach = command.request->mutable_attach_volume();
-  command.add_argument("name", attach->mutable_name(), kNameHelp);
-  command.add_argument("gateway,--gateway", attach->mutable_gateway(), "For example gateway-1");
-  command.set_action([=](const CommandContext& context, admin::Request& request) -> Status {
-    // With the id, a retry cannot fence the writer of a later volume of that name.
+using OwnershipFormatter = std::string (*)(const admin::AttachVolumeRequest&,
+                                           const admin::Response&);
+
+// `request` is the operation of `command`.
+void define_ownership_command(const AdminCommand& command, admin::AttachVolumeRequest* request,
+                              OwnershipFormatter format_result) {
+  command.add_argument("name", request->mutable_name(), kNameHelp);
+  command.add_argument("gateway,--gateway", request->mutable_gateway(), "For example gateway-1");
+  command.set_action([=](const CommandContext& context, admin::Request& change) -> Status {
+    // With the id, a retry cannot reach a later volume of that name.
     admin::Request query;
-    query.mutable_show_volume()->set_name(attach->name());
+    query.mutable_show_volume()->set_name(request->name());
     CATENA_ASSIGN_OR_RETURN(const admin::Response shown, context.client.call(query));
-    attach->set_volume_id(shown.volume().id());
-    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
-    context.report(response,
-                   fmt::format("Volume {} now belongs to {}", attach->name(), attach->gateway()));
+    request->set_volume_id(shown.volume().id());
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(change));
+    context.report(response, format_result(*request, response));
     return {};
   });
+}
+
+std::string format_attachment(const admin::AttachVolumeRequest& request,
+                              const admin::Response& response) {
+  if (response.volume().has_owner()) {
+    return fmt::format("Volume {} is owned by {}", request.name(),
+                       response.volume().owner().description());
+  }
+  return fmt::format(
+      "Volume {} has no owner, and its earlier clients are outdated; start the new one on {}",
+      request.name(), request.gateway());
+}
+
+std::string format_handover(const admin::AttachVolumeRequest& request,
+                            const admin::Response& response) {
+  return fmt::format("The next write of {} on {} acquires volume {}", response.handover().client(),
+                     request.gateway(), request.name());
+}
+
+void add_ownership_commands(CLI::App& group) {
+  const AdminCommand attach(
+      group, "attach",
+      "Take a volume from an owner on another gateway, before booting its machine on this one");
+  define_ownership_command(attach, attach.request->mutable_attach_volume(), format_attachment);
+  const AdminCommand handover(
+      group, "handover",
+      "Let the next write of a gateway's newest client acquire a volume, as for a migration");
+  define_ownership_command(handover, handover.request->mutable_hand_over_volume(), format_handover);
 }
 
 void print_explanation(const admin::Request& /*request*/, const admin::Response& response) {
@@ -336,7 +373,7 @@ void add_volume_commands(CLI::App& program) {
   CLI::App& group = get_command_group(program, "volume", "Manage volumes");
   for (const auto add_command :
        {add_create_command, add_list_command, add_show_command, add_resize_command,
-        add_update_command, add_delete_command, add_attach_command, add_explain_command,
+        add_update_command, add_delete_command, add_ownership_commands, add_explain_command,
         add_confirm_command, add_salvage_command}) {
     add_command(group);
   }

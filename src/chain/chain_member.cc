@@ -4,6 +4,8 @@
 #include <bit>
 
 #include "base/probe.h"
+#include "wire/codec.h"
+#include "wire/write_codec.h"
 
 namespace catena {
 namespace {
@@ -35,11 +37,11 @@ bool StallDetector::update(bool is_waiting, std::uint64_t progress, TimePoint no
 }
 
 ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
-                         BlockRepairer& repairer, SessionOrder::History& session_history)
+                         BlockRepairer& repairer, OwnerMonitor& owner_monitor)
     : context_(context),
       position_(std::move(position)),
       log_(log),
-      session_history_(session_history),
+      owner_monitor_(owner_monitor),
       replicator_(context, position_, log,
                   [this] {
                     if (sequencer_) {
@@ -51,25 +53,18 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
   for (const NodeId member : position_.members) {
     context_.transport.reset_connection_backoff(member);
   }
-  session_history.start_epoch(log.get_previous_epoch(), position_.epoch,
-                              log.get_sessions().get_counters().version, context.loop.get_time());
   if (position_.is_head()) {
-    sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer, session_history);
+    ownership_ =
+        std::make_unique<OwnershipHandler>(context, position_, log, replicator_, owner_monitor);
+    sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer, *ownership_);
     handle_volume_update();
   }
 }
 
 void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer payload) {
   if (!sequencer_) {
-    if (get_role(sender) == Role::kGateway) {
-      count_probe("chain.write_relayed");
-      unanswered_relay_time_ = context_.loop.get_time();
-      start_ticks();
-      const NodeId head = position_.members.front();
-      if (context_.transport.get_queued_bytes(head, Lane::kData) <= kMaxRelayQueueBytes) {
-        context_.transport.send(head, Lane::kData, MessageType::kWriteRequest,
-                                get_object_bytes(request), payload);
-      }
+    if (start_relay(sender)) {
+      send_write_request(context_.transport, position_.members.front(), request, payload);
     }
     return;
   }
@@ -81,6 +76,32 @@ void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer paylo
     sequencer_->handle_request(sender, request, std::move(payload));
   }
   start_ticks();
+}
+
+void ChainMember::handle_ownership_request(NodeId sender, OwnershipHandler::Request request) {
+  const NodeId head = position_.members.front();
+  if (ownership_) {
+    if (!is_map_full()) {
+      ownership_->handle_request(sender, std::move(request));
+    }
+    start_ticks();
+  } else if (!start_relay(sender)) {
+    return;
+  } else if (const auto* session_request = std::get_if<SessionRequest>(&request)) {
+    send_session_request(context_.transport, head, *session_request);
+  } else {
+    send_protobuf(context_.transport, head, Lane::kData, MessageType::kOwnershipRequest,
+                  std::get<proto::OwnershipRequest>(request));
+  }
+}
+
+void ChainMember::handle_owner_answer(const proto::OwnerQuery& answer) {
+  if (position_.is_head()) {
+    owner_monitor_.handle_answer(answer);
+  } else {
+    send_protobuf(context_.transport, position_.members.front(), Lane::kData,
+                  MessageType::kOwnerQueryReply, answer);
+  }
 }
 
 void ChainMember::handle_read(NodeId gateway, const ReadRequest& request) {
@@ -96,7 +117,6 @@ void ChainMember::handle_progress(NodeId sender, const Progress& progress,
     }
     if (!is_map_full()) {
       replicator_.handle_progress(progress, std::move(record));
-      observe_sessions();
     }
     start_ticks();
   }
@@ -106,7 +126,6 @@ void ChainMember::handle_commit(NodeId sender, const Commit& commit) {
   if (sender == position_.get_successor()) {
     unanswered_probe_time_.reset();
     replicator_.handle_commit(commit);
-    observe_sessions();
   }
 }
 
@@ -178,9 +197,7 @@ bool ChainMember::has_waiting_writes() const {
   if (!log_.get_records().empty() || is_out_of_space()) {
     return true;
   }
-  return sequencer_ && (sequencer_->has_queued_requests() ||
-                        log_.get_activation().spec().attachment_sequence() >
-                            log_.get_sessions().get_counters().attachment_sequence);
+  return sequencer_ && (sequencer_->has_queued_requests() || ownership_->has_queued_requests());
 }
 
 bool ChainMember::has_unreachable_member() const {
@@ -197,11 +214,15 @@ Duration ChainMember::get_write_stall_duration(TimePoint now) const {
                   write_stall_.get_stall_duration(now) - (is_delayable ? kMaxCommitDelay : 0ns));
 }
 
-void ChainMember::observe_sessions() {
-  if (!sequencer_) {
-    session_history_.observe_version(log_.get_sessions().get_counters().version,
-                                     context_.loop.get_time());
+bool ChainMember::start_relay(NodeId sender) {
+  if (get_role(sender) != Role::kGateway) {
+    return false;
   }
+  count_probe("chain.write_relayed");
+  unanswered_relay_time_ = context_.loop.get_time();
+  start_ticks();
+  return context_.transport.get_queued_bytes(position_.members.front(), Lane::kData) <=
+         kMaxRelayQueueBytes;
 }
 
 void ChainMember::start_ticks() {

@@ -32,7 +32,7 @@ class StallDetector {
 class ChainMember {
  public:
   ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
-              BlockRepairer& repairer, SessionOrder::History& session_history);
+              BlockRepairer& repairer, OwnerMonitor& owner_monitor);
 
   [[nodiscard]] const ChainPosition& get_position() const { return position_; }
   // Returns the gateway whose write the head received last, or kNone.
@@ -40,7 +40,9 @@ class ChainMember {
 
   // The caller has checked the epoch of each message.
   void handle_write(NodeId sender, WriteRequest request, Buffer payload);
-  // The head has answered a write that this member relayed.
+  void handle_ownership_request(NodeId sender, OwnershipHandler::Request request);
+  void handle_owner_answer(const proto::OwnerQuery& answer);
+  // The head has answered a request that this member relayed.
   void handle_relayed_reply() { unanswered_relay_time_.reset(); }
   void handle_read(NodeId gateway, const ReadRequest& request);
   void handle_progress(NodeId sender, const Progress& progress, std::optional<Record> record);
@@ -65,15 +67,18 @@ class ChainMember {
   [[nodiscard]] bool has_unreachable_member() const;
   [[nodiscard]] Duration get_write_stall_duration(TimePoint now) const;
   void start_ticks();
-  void observe_sessions();
+  // Returns whether a request from `sender` may be relayed to the head now.
+  bool start_relay(NodeId sender);
 
   ChainContext& context_;
   ChainPosition position_;
   ReplicaLog& log_;
-  SessionOrder::History& session_history_;
+  OwnerMonitor& owner_monitor_;
   Replicator replicator_;
   Reader reader_;
-  std::unique_ptr<Sequencer> sequencer_;  // Only on the head.
+  // Only on the head.
+  std::unique_ptr<OwnershipHandler> ownership_;
+  std::unique_ptr<Sequencer> sequencer_;
 
   NodeId last_writer_ = NodeId::kNone;
   bool is_ticking_ = false;

@@ -26,9 +26,9 @@ void serve_log_request(Transport& transport, NodeId sender, const LogRequest& re
     return;
   }
   log.commit_through(request.base_index);
-  SessionTable::Encoding encoding;
+  OwnerTable::Encoding encoding;
   std::vector<std::byte> body;
-  append_bytes(body, log.get_sessions().encode(encoding));
+  append_bytes(body, log.get_owner_table().encode(encoding));
   const LogReply reply{request.volume, request.epoch, body.size()};
   for (const Record& record : log.get_records()) {
     if (record.index > request.last_index || body.size() > kMaxReplySize) {
@@ -59,8 +59,8 @@ void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body)
   if (sender != NodeId{prepare_.source()} || reply.state_size > body.size()) {
     return;
   }
-  const auto sessions = SessionTable::decode(body.take_prefix(reply.state_size).get_bytes());
-  if (!sessions) {
+  const auto table = OwnerTable::decode(body.take_prefix(reply.state_size).get_bytes());
+  if (!table) {
     return;
   }
   const LogIndex previous_last_index = log_.get_last_index();
@@ -69,7 +69,7 @@ void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body)
       // The commit index may now pass a rollback's last index, and the Prepare may never complete.
       log_.set_previous_epoch(prepare_.previous_epoch());
     }
-    log_.skip_to(prepare_.base_index(), *sessions);
+    log_.skip_to(prepare_.base_index(), *table);
   }
   const RecoveryAccount& account = context_.ledger.get_account(log_.get_volume());
   while (auto record = take_record(body)) {

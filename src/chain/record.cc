@@ -3,24 +3,15 @@
 namespace catena {
 
 RecordTag make_tag(const WriteRequest& request) {
+  const bool is_zero = request.operation == Operation::kZero;
+  const RecordKind session_kind = is_zero ? RecordKind::kSessionZero : RecordKind::kSessionWrite;
+  const RecordKind owner_kind = is_zero ? RecordKind::kZero : RecordKind::kWrite;
   return {.session_token = request.session_token,
           .request_number = request.request_number,
           .watermark = request.watermark,
           .gateway = request.gateway,
           .reply_server = request.reply_server,
-          .operation = request.operation};
-}
-
-WriteReply make_write_reply(VolumeId volume, Epoch epoch, const RecordTag& tag,
-                            ReplyStatus status) {
-  return {.volume = volume,
-          .epoch = epoch,
-          .session_token = tag.session_token,
-          .request_number = tag.request_number,
-          .gateway = tag.gateway,
-          .operation = tag.operation,
-          .status = status,
-          .session_version = tag.is_write() ? 0 : tag.watermark};
+          .kind = request.is_version_2 != 0 ? session_kind : owner_kind};
 }
 
 RecordHeader make_record_header(const Record& record) {

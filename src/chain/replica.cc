@@ -96,11 +96,6 @@ proto::SealReport Replica::make_seal_report(Epoch epoch) {
 }
 
 void Replica::handle_prepare(const proto::Prepare& prepare) {
-  if (prepare.has_session_version()) {
-    session_history_.leader_version = prepare.session_version();
-    session_history_.leader_version_time =
-        context_.loop.get_time() - Duration(prepare.session_version_age_ns());
-  }
   apply_prepare(prepare, [this, epoch = prepare.epoch()](const Status& status) {
     report_prepare(epoch, status);
   });
@@ -224,7 +219,7 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
       member_->handle_volume_update();
     } else {
       member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_,
-                                              session_history_);
+                                              owner_monitor_);
       refusal_times_.reset();
       held_requests_.run_handlers();
     }
@@ -413,7 +408,6 @@ proto::ReplicaStatus Replica::make_status() {
   status.set_sealed_epoch(sealed_epoch_);
   status.set_active_epoch(member_ ? member_->get_position().epoch : Epoch{0});
   if (log_) {
-    const SessionTable::Counters& counters = log_->get_sessions().get_counters();
     status.set_prepared_epoch(std::max<Epoch>(log_->get_prepared_epoch(), 1));
     status.set_previous_epoch(log_->get_previous_epoch());
     status.set_activated_epoch(log_->get_activation().epoch());
@@ -423,7 +417,6 @@ proto::ReplicaStatus Replica::make_status() {
     *status.mutable_gaps() = encode_intervals(log_->get_gaps());
     reported_used_blocks_ = context_.store.get_used_blocks(volume_);
     status.set_used_bytes(reported_used_blocks_ * kBlockSize);
-    status.set_written_bytes(counters.written_blocks * kBlockSize);
     status.set_missing_bytes(log_->get_missing_bytes());
     reported_damaged_blocks_ = log_->get_damaged_blocks();
     if (!reported_damaged_blocks_.empty()) {
@@ -436,19 +429,7 @@ proto::ReplicaStatus Replica::make_status() {
       }
     }
     status.set_record_revision(log_->get_activation().revision());
-    status.set_attachment_sequence(counters.attachment_sequence);
-    status.set_fence_generation(counters.writer_generation);
-    for (const Session& session : log_->get_sessions().get_sessions()) {
-      if (session.generation == counters.writer_generation) {
-        status.set_writer_gateway(std::to_underlying(session.gateway));
-        status.set_writer_client(session.client);
-      }
-    }
-    status.set_session_version(counters.version);
-    status.set_has_evicted_client(log_->get_sessions().has_evicted_client());
-    for (const NodeId gateway : log_->get_sessions().list_attached_gateways()) {
-      status.add_session_gateways(std::to_underlying(gateway));
-    }
+    log_->get_owner_table().fill_status(status);
     if (const proto::ChainDecision* decision = log_->find_decision()) {
       *status.mutable_decision() = *decision;
     }

@@ -53,14 +53,14 @@ ReplicaLog::ReplicaLog(Store& store, VolumeId volume) : ReplicaLog(store, volume
 
 std::optional<ReplicaLog> ReplicaLog::load(Store& store, RecoveredReplica recovered) {
   proto::ReplicaMetadata metadata;
-  auto sessions = SessionTable::decode(to_bytes(recovered.commit_state));
-  if (!sessions || !metadata.ParseFromString(recovered.metadata)) {
+  auto table = OwnerTable::decode(to_bytes(recovered.commit_state));
+  if (!table || !metadata.ParseFromString(recovered.metadata)) {
     return std::nullopt;
   }
   ReplicaLog log(store, recovered.volume, std::move(metadata));
   store.set_damaged_block_count(log.volume_, log.damaged_blocks_.count_values());
   log.commit_index_ = recovered.commit_index;
-  log.sessions_ = std::move(*sessions);
+  log.owner_table_ = std::move(*table);
   // A crash inside skip_to can leave a gap that the commit index never reached.
   log.gaps_ = log.gaps_.intersect({{1, log.commit_index_ + 1}});
   for (Record& record : recovered.uncommitted_records) {
@@ -106,7 +106,7 @@ void ReplicaLog::commit_through(LogIndex index) {
     if (const Interval range = records_.front().get_range(); damaged_blocks_.overlaps(range)) {
       replaced_blocks.add(range);
     }
-    sessions_.apply(records_.front());
+    owner_table_.apply(records_.front());
     uncommitted_blocks_ -= records_.front().blocks.get_block_count();
     records_.pop_front();
   }
@@ -159,16 +159,16 @@ void ReplicaLog::discard_damaged_records() {
   }
 }
 
-void ReplicaLog::skip_to(LogIndex index, const SessionTable& sessions) {
+void ReplicaLog::skip_to(LogIndex index, const OwnerTable& table) {
   count_probe(is_full() ? "chain.gap_created" : "chain.second_gap_created");
   commit_through(get_last_index());
   const std::uint64_t missed_blocks =
-      sessions.get_counters().written_blocks - sessions_.get_counters().written_blocks;
+      table.get_written_blocks() - owner_table_.get_written_blocks();
   gaps_.add({commit_index_ + 1, index + 1});
   metadata_.set_missing_bytes(get_missing_bytes() + (missed_blocks * kBlockSize));
   store_metadata();
   commit_index_ = index;
-  sessions_ = sessions;
+  owner_table_ = table;
   store_commit_index();
 }
 
@@ -281,8 +281,8 @@ void ReplicaLog::remove_unobserved_damage() {
 }
 
 void ReplicaLog::store_commit_index() {
-  SessionTable::Encoding encoding;
-  store_->commit(volume_, commit_index_, sessions_.encode(encoding));
+  OwnerTable::Encoding encoding;
+  store_->commit(volume_, commit_index_, owner_table_.encode(encoding));
 }
 
 void ReplicaLog::store_metadata() {

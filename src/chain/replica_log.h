@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "chain/metadata.pb.h"
-#include "chain/session_table.h"
+#include "chain/owner_table.h"
 #include "store/store.h"
 #include "wire/rollback.h"
 #include "wire/server.pb.h"
@@ -44,7 +44,7 @@ class ReplicaLog {
   // Returns the last uncommitted record that overlaps `range`, or null.
   [[nodiscard]] const Record* find_last_overlap(Interval range) const;
   // Returns the table as of the commit index.
-  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+  [[nodiscard]] const OwnerTable& get_owner_table() const { return owner_table_; }
 
   void append(Record record);
   // Does nothing if `index` is already committed. Requires index <= get_last_index().
@@ -59,8 +59,8 @@ class ReplicaLog {
   void discard_unverified_records(const proto::Prepare& prepare, bool is_source);
   // See ReplicaStatus.
   [[nodiscard]] LogIndex get_dropped_last_index() const { return metadata_.dropped_last_index(); }
-  // Commits every record, then leaves a gap through `index`, at which the table is `sessions`.
-  void skip_to(LogIndex index, const SessionTable& sessions);
+  // Commits every record, then leaves a gap through `index`, at which the owner table is `table`.
+  void skip_to(LogIndex index, const OwnerTable& table);
 
   [[nodiscard]] Epoch get_prepared_epoch() const { return metadata_.prepared_epoch(); }
   [[nodiscard]] Epoch get_previous_epoch() const { return metadata_.previous_epoch(); }
@@ -134,7 +134,7 @@ class ReplicaLog {
   std::uint64_t damage_sequence_ = 0;
   std::map<NodeId, bool> repair_sources_;
   LogIndex commit_index_ = 0;
-  SessionTable sessions_;
+  OwnerTable owner_table_;
   std::deque<Record> records_;
   std::uint64_t uncommitted_blocks_ = 0;
   LogIndex last_unverified_index_ = 0;

@@ -6,6 +6,7 @@
 
 #include "base/arithmetic.h"
 #include "base/probe.h"
+#include "chain/replies.h"
 
 namespace catena {
 namespace {
@@ -110,6 +111,8 @@ void Replicator::wait_for_commit(LogIndex index, Callback callback) {
   if (index <= log_.get_commit_index()) {
     callback();
   } else {
+    CATENA_CHECK(index <= log_.get_last_index(), "volume={} awaits index={} beyond last_index={}",
+                 position_.volume, index, log_.get_last_index());
     commit_waiters_.emplace(index, std::move(callback));
     await_commit(index);
   }
@@ -121,6 +124,9 @@ bool Replicator::has_record_space() const {
 }
 
 void Replicator::append(Record record) {
+  CATENA_CHECK(!position_.is_head() || has_credit(record.blocks.get_block_count()),
+               "volume={} index={} block_count={} exceeds remaining_credit={}", position_.volume,
+               record.index, record.blocks.get_block_count(), get_remaining_credit());
   ++context_.metrics.appended_record_count;
   context_.metrics.appended_bytes += record.blocks.data.size();
   credit_.consume(record.blocks.get_block_count());
@@ -162,6 +168,9 @@ void Replicator::request_credit(std::uint64_t block_count, std::uint64_t queued_
 }
 
 void Replicator::release_credit() {
+  CATENA_CHECK(position_.is_head() && log_.get_records().empty(),
+               "volume={} member_index={} releases credit with uncommitted_record_count={}",
+               position_.volume, position_.index, log_.get_records().size());
   count_probe("chain.credit_released");
   start_credit_round(credit_round_ + 1);
   schedule_flush();
@@ -287,14 +296,9 @@ void Replicator::commit_through(LogIndex index) {
     if (record.index > index) {
       break;
     }
-    if (const RecordTag tag = get_tag(record); tag.reply_server == context_.self) {
-      WriteReply reply = make_write_reply(position_.volume, position_.epoch, tag, ReplyStatus::kOk);
-      reply.contention = get_contention();
-      if (tag.is_write()) {
-        reply.session_version = kCommitIndexFlag | record.index;
-      }
-      context_.transport.send(tag.gateway, Lane::kData, MessageType::kWriteReply,
-                              get_object_bytes(reply));
+    if (get_tag(record).reply_server == context_.self) {
+      acknowledge_record(context_.transport, position_.volume, position_.epoch, record,
+                         get_contention());
     }
   }
   request_commit_message(log_.get_commit_index() < awaited_index_ ||
@@ -344,6 +348,14 @@ void Replicator::schedule_flush() {
 }
 
 void Replicator::flush() {
+  CATENA_CHECK(local_durable_index_ <= syncing_index_ && syncing_index_ <= log_.get_last_index() &&
+                   forwarded_index_ <= log_.get_last_index() &&
+                   log_.get_commit_index() <=
+                       (position_.is_tail() ? local_durable_index_ : forwarded_index_),
+               "volume={} commit_index={} local_durable_index={} syncing_index={} "
+               "forwarded_index={} last_index={}",
+               position_.volume, log_.get_commit_index(), local_durable_index_, syncing_index_,
+               forwarded_index_, log_.get_last_index());
   if (position_.is_tail()) {
     commit_through(std::min(local_durable_index_, predecessor_durable_index_));
   }

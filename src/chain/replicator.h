@@ -50,6 +50,9 @@ class Replicator {
 
   // The remaining functions are for the head.
 
+  // Returns whether a record without data may be appended. No request is answered before that: an
+  // answer from a chain that was never complete could precede a member's durable activation.
+  [[nodiscard]] bool can_append() const { return has_credit(0) && has_record_space(); }
   // Persists and forwards the next record. Requires has_record_space, and has_credit for its data
   // blocks.
   void append(Record record);

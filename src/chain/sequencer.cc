@@ -28,14 +28,8 @@ bool has_valid_range(const WriteRequest& request) {
 
 // Returns the verified blocks of a well-formed request.
 std::optional<BlockData> validate_request(const WriteRequest& request, Buffer payload) {
-  if (request.session_token == 0) {
-    return std::nullopt;
-  }
-  if (request.operation == Operation::kOpenSession ||
-      request.operation == Operation::kCloseSession) {
-    return BlockData{};
-  }
-  if ((request.operation != Operation::kWrite && request.operation != Operation::kZero) ||
+  if (request.session_token == 0 ||
+      (request.operation != Operation::kWrite && request.operation != Operation::kZero) ||
       request.request_number <= request.watermark ||
       request.request_number - request.watermark > kRequestWindow || !has_valid_range(request)) {
     return std::nullopt;
@@ -54,7 +48,7 @@ Buffer get_block_content(const Record& record, std::uint64_t block) {
 // An empty `content` is a hole. A trim within a block neither allocates nor frees it.
 BlockData merge_into_block(const Buffer& content, const WriteRequest& request,
                            const Buffer& sectors) {
-  if (content.empty() && request.session_version != kAllocatingWrite &&
+  if (content.empty() && request.must_allocate == 0 &&
       std::ranges::all_of(sectors.get_bytes(),
                           [](std::byte byte) { return byte == std::byte{0}; })) {
     return {};
@@ -80,13 +74,12 @@ Interval Sequencer::QueuedRequest::get_range() const {
 }
 
 Sequencer::Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
-                     BlockRepairer& repairer, SessionOrder::History& session_history)
+                     BlockRepairer& repairer, OwnershipHandler& ownership)
     : context_(context),
       log_(log),
       replicator_(replicator),
       repairer_(repairer),
-      sessions_(log.get_sessions()),
-      session_order_(sessions_, session_history) {}
+      ownership_(ownership) {}
 
 void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffer payload) {
   if (redirect_waiting_copy(sender, request)) {
@@ -94,19 +87,14 @@ void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffe
     return;
   }
   RequestMemory::Reservation memory = context_.request_memory.try_reserve(payload.size());
-  const ClaimDetails claim_details =
-      request.operation == Operation::kOpenSession
-          ? payload.take_value<ClaimDetails>().value_or(ClaimDetails{})
-          : ClaimDetails{};
   auto blocks = validate_request(request, std::move(payload));
   if (!blocks || !memory || queue_.size() >= kMaxQueuedRequestCount) {
-    send_write_reply(context_.transport, sender, request,
-                     blocks ? ReplyStatus::kRetryLater : ReplyStatus::kInvalid);
+    send_refusal(context_.transport, sender, request,
+                 blocks ? ReplyStatus::kRetryLater : ReplyStatus::kInvalid);
     return;
   }
-  const QueuedRequest& queued = queue_.emplace_back(
-      QueuedRequest{sender, request, std::move(*blocks), std::move(memory),
-                    replicator_.get_space_probe(), context_.loop.get_time(), claim_details});
+  const QueuedRequest& queued = queue_.emplace_back(QueuedRequest{
+      sender, request, std::move(*blocks), std::move(memory), replicator_.get_space_probe()});
   queued_blocks_ += queued.blocks.get_block_count();
   if (queued.is_sub_block()) {
     acquire_block(queued.get_range().begin);
@@ -115,7 +103,7 @@ void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffe
 }
 
 Sequencer::RequestKey Sequencer::get_key(const WriteRequest& request) {
-  return {request.session_token, request.request_number, request.operation};
+  return {request.session_token, request.request_number, request.acquire_index};
 }
 
 bool Sequencer::redirect_waiting_copy(NodeId sender, const WriteRequest& request) {
@@ -135,7 +123,7 @@ bool Sequencer::redirect_waiting_copy(NodeId sender, const WriteRequest& request
 }
 
 void Sequencer::admit_requests() {
-  append_attachment();
+  ownership_.admit_requests();  // An attachment precedes the writes of the owner that it releases.
   while (!queue_.empty() && try_complete(queue_.front())) {
     pop_request();
   }
@@ -153,6 +141,8 @@ void Sequencer::pop_request() {
   const QueuedRequest& queued = queue_.front();
   if (queued.is_sub_block()) {
     const auto entry = cached_blocks_.find(queued.get_range().begin);
+    CATENA_CHECK(entry != cached_blocks_.end(), "volume={} block={} is not cached",
+                 log_.get_volume(), queued.get_range().begin);
     if (--entry->second.reference_count == 0) {
       cached_blocks_.erase(entry);
     }
@@ -160,28 +150,25 @@ void Sequencer::pop_request() {
   queued_blocks_ -= queued.blocks.get_block_count();
   queue_.pop_front();
   ++dequeued_count_;
+  CATENA_CHECK(!queue_.empty() || (queued_blocks_ == 0 && cached_blocks_.empty()),
+               "volume={} has an empty queue with queued_blocks={} and cached_block_count={}",
+               log_.get_volume(), queued_blocks_, cached_blocks_.size());
 }
 
 bool Sequencer::try_complete(QueuedRequest& queued) {
-  // An answer from a chain that was never complete could precede a member's durable activation.
-  if (!replicator_.has_credit(0) || !replicator_.has_record_space()) {
+  if (!replicator_.can_append()) {
     return false;
   }
   const WriteRequest& request = queued.request;
-  const RecordTag tag = make_tag(request);
-  if (sessions_.has_applied(tag)) {
+  if (ownership_.get_table().has_applied(make_tag(request))) {
     answer_duplicate(queued);
-  } else if (request.operation == Operation::kOpenSession) {
-    open_session(queued);
-  } else if (const auto error = find_session_error(request)) {
-    reject(queued, *error);
+  } else if (const ReplyStatus status = check_request(request); status != ReplyStatus::kOk) {
+    reject(queued, status);
   } else if (request.operation == Operation::kWrite) {
     return try_append_write(queued);
-  } else if (request.operation == Operation::kZero) {
-    append({.first_block = request.offset / kBlockSize, .block_count = request.length / kBlockSize},
-           tag);
   } else {
-    append({}, sessions_.make_session_tag(request));
+    append({.first_block = request.offset / kBlockSize, .block_count = request.length / kBlockSize},
+           request);
   }
   return true;
 }
@@ -233,59 +220,45 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
   append({.first_block = range.begin,
           .block_count = range.end - range.begin,
           .blocks = std::move(blocks)},
-         make_tag(queued.request));
+         queued.request);
   return true;
 }
 
 // A temporary member is replaced instead, and part of a write would only use up its space.
 bool Sequencer::should_split(const WriteRequest& request) const {
-  return is_credit_overdue_ && request.session_version == kSplittableWrite &&
-         log_.get_records().empty() && !replicator_.is_credit_request_pending() &&
+  return is_credit_overdue_ && request.may_split != 0 && log_.get_records().empty() &&
+         !replicator_.is_credit_request_pending() &&
          std::ranges::none_of(log_.get_activation().members(), &proto::Member::is_temporary);
 }
 
 void Sequencer::answer_duplicate(const QueuedRequest& queued) {
   count_probe("chain.duplicate_request");
-  const bool is_committed = log_.get_sessions().has_applied(make_tag(queued.request));
-  const Session* session =
-      (is_committed ? log_.get_sessions() : sessions_).find_session(queued.request.session_token);
-  const LogIndex index = is_committed ? log_.get_commit_index() : log_.get_last_index();
-  const std::uint64_t generation = session == nullptr ? 0 : session->generation;
-  reply_after_commit(index, queued, ReplyStatus::kOk,
-                     make_tag(queued.request).is_write() ? kCommitIndexFlag | index : generation);
+  const bool is_committed = log_.get_owner_table().has_applied(make_tag(queued.request));
+  reply_after_commit(is_committed ? log_.get_commit_index() : log_.get_last_index(), queued,
+                     ReplyStatus::kOk);
 }
 
-std::optional<ReplyStatus> Sequencer::find_session_error(const WriteRequest& request) const {
-  if (request.operation == Operation::kCloseSession) {
-    return std::nullopt;
-  }
-  const Session* session = sessions_.find_session(request.session_token);
-  if (session == nullptr || session->gateway != strip_shard(request.gateway)) {
-    return ReplyStatus::kSessionMismatch;
-  }
-  if (sessions_.is_fenced(*session)) {
-    count_probe("chain.write_fenced");
-    return ReplyStatus::kFenced;
+ReplyStatus Sequencer::check_request(const WriteRequest& request) const {
+  if (const ReplyStatus status = ownership_.get_table().check_writer(request);
+      status != ReplyStatus::kOk) {
+    count_probe("chain.write_without_ownership");
+    return status;
   }
   if (log_.get_activation().spec().is_read_only()) {
-    return ReplyStatus::kFenced;
+    return ReplyStatus::kReadOnly;
   }
   const auto rejection = rejections_.find({request.request_number, request.session_token});
-  if (rejection != rejections_.end()) {
-    return rejection->second;
-  }
-  return is_fence_unknown(session->generation) ? std::optional(ReplyStatus::kRetryLater)
-                                               : std::nullopt;
-}
-
-bool Sequencer::is_fence_unknown(std::uint32_t generation) const {
-  const proto::VolumeSpec& spec = log_.get_activation().spec();
-  return spec.may_lack_fence() && generation != 0 && generation < spec.rollback_session_version();
+  return rejection == rejections_.end() ? ReplyStatus::kOk : rejection->second;
 }
 
 void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
+  // A chain change could undo the record that has ended the client's right to write, and a delayed
+  // copy of this write would then take effect.
+  const bool depends_on_table = status == ReplyStatus::kNotOwner ||
+                                status == ReplyStatus::kFormatChanged ||
+                                status == ReplyStatus::kFenced;
   const std::pair key(queued.request.request_number, queued.request.session_token);
-  if (status != ReplyStatus::kRetryLater && status != ReplyStatus::kSessionMismatch &&
+  if (status != ReplyStatus::kRetryLater && !depends_on_table &&
       rejections_.emplace(key, status).second) {
     rejection_order_.push_back(key);
     if (rejection_order_.size() > kMaxRejectionCount) {
@@ -293,98 +266,44 @@ void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
       rejection_order_.pop_front();
     }
   }
-  const bool is_read_only =
-      status == ReplyStatus::kFenced && log_.get_activation().spec().is_read_only();
-  // A session version is revealed only once it is committed. A chain change could otherwise undo
-  // it, and a delayed kOpenSession with that version would later replace its successor's token.
-  reply_after_commit(status == ReplyStatus::kSessionMismatch ? log_.get_last_index() : LogIndex{0},
-                     queued, status,
-                     is_read_only ? kReadOnlyVolume : sessions_.get_counters().version);
+  reply_after_commit(depends_on_table ? log_.get_last_index() : LogIndex{0}, queued, status);
 }
 
-void Sequencer::reply_after_commit(LogIndex index, const QueuedRequest& queued, ReplyStatus status,
-                                   std::uint64_t value) {
+void Sequencer::reply_after_commit(LogIndex index, const QueuedRequest& queued,
+                                   ReplyStatus status) {
   const WriteRequest& request = queued.request;
+  WriteReply reply = make_reply(request, status);
+  reply.commit_index = status == ReplyStatus::kOk ? index : LogIndex{0};
   if (index <= log_.get_commit_index()) {
-    send_write_reply(context_.transport, queued.sender, request, status, value);
+    send_reply(context_.transport, queued.sender, reply);
     return;
   }
-  DeferredReply reply{queued.sender, context_.request_memory.try_reserve(0)};
-  if (!reply.memory) {
-    send_write_reply(context_.transport, queued.sender, request, ReplyStatus::kRetryLater);
+  DeferredReply deferred{queued.sender, context_.request_memory.try_reserve(0)};
+  if (!deferred.memory) {
+    send_refusal(context_.transport, queued.sender, request, ReplyStatus::kRetryLater);
     return;
   }
-  const auto [entry, is_new] = deferred_replies_.emplace(get_key(request), std::move(reply));
+  const auto [entry, is_new] = deferred_replies_.emplace(get_key(request), std::move(deferred));
   CATENA_CHECK(is_new, "volume={} request_number={} already awaits a commit", request.volume,
                request.request_number);
-  replicator_.wait_for_commit(index, [this, entry, request, status, value] {
-    send_write_reply(context_.transport, entry->second.receiver, request, status, value);
+  replicator_.wait_for_commit(index, [this, entry, reply] {
+    send_reply(context_.transport, entry->second.receiver, reply);
     deferred_replies_.erase(entry);
   });
 }
 
-void Sequencer::append(Record record, const RecordTag& tag) {
-  record.index = log_.get_last_index() + 1;
+void Sequencer::append(Record record, const WriteRequest& request) {
+  const RecordTag tag = make_tag(request);
+  const OwnerTable& table = ownership_.get_table();
+  CATENA_CHECK(table.check_writer(request) == ReplyStatus::kOk && !table.has_applied(tag),
+               "volume={} request_number={} acquire_index={} may not be appended", request.volume,
+               request.request_number, request.acquire_index);
   set_tag(record, tag);
-  const SessionTable::Counters previous = sessions_.get_counters();
-  sessions_.apply(record);
   for (auto entry = cached_blocks_.lower_bound(record.first_block);
        entry != cached_blocks_.end() && entry->first < record.get_range().end; ++entry) {
     entry->second.content = get_block_content(record, entry->first);
   }
-  replicator_.append(std::move(record));
-  // The config service learns from the status where the volume is attached.
-  if (sessions_.get_counters().version != previous.version ||
-      sessions_.get_counters().writer_generation != previous.writer_generation) {
-    replicator_.wait_for_commit(log_.get_last_index(),
-                                [this] { context_.host.report_status(log_.get_volume()); });
-  }
-}
-
-void Sequencer::open_session(const QueuedRequest& queued) {
-  // These renewals depend on which sessions are fenced.
-  if (const SessionClaim claim = get_session_claim(queued.request);
-      is_fence_unknown(claim.generation) && claim.renewal != Renewal::kNever &&
-      (claim.renewal != Renewal::kAlways || queued.claim_details.keeps_fence != 0)) {
-    reject(queued, ReplyStatus::kRetryLater);
-    return;
-  }
-  if (session_order_.needs_new_attempt(queued.request, queued.claim_details, queued.arrival_time)) {
-    reject(queued, ReplyStatus::kSessionMismatch);
-    return;
-  }
-  for (const RecordTag& tag :
-       session_order_.make_open_tags(queued.request, queued.claim_details, queued.arrival_time,
-                                     log_.get_activation().spec())) {
-    append({}, tag);
-  }
-}
-
-void Sequencer::append_attachment() {
-  const proto::VolumeSpec& spec = log_.get_activation().spec();
-  if (spec.fence().generation() > sessions_.get_counters().writer_generation &&
-      replicator_.has_credit(0)) {
-    count_probe("chain.fence_restored");
-    const proto::Fence& fence = spec.fence();
-    append({}, sessions_.make_fence_tag(
-                   fence.generation(), fence.attachment_sequence(),
-                   sessions_.find_client(NodeId{fence.writer_gateway()}, fence.writer_client())));
-  }
-  while (spec.rollback_session_version() != 0 &&
-         sessions_.get_counters().version <= spec.rollback_session_version() &&
-         replicator_.has_credit(0)) {
-    append({}, sessions_.make_version_tag(spec.rollback_session_version()));
-  }
-  if (spec.attachment_sequence() <= sessions_.get_counters().attachment_sequence ||
-      !replicator_.has_credit(0)) {
-    return;
-  }
-  count_probe("chain.session_attached");
-  for (const RecordTag& tag : session_order_.make_attach_tags(
-           spec, context_.loop.get_time(),
-           spec.attachment_sequence() == initial_attachment_sequence_)) {
-    append({}, tag);
-  }
+  ownership_.append(std::move(record));
 }
 
 void Sequencer::acquire_block(std::uint64_t block) {

@@ -6,18 +6,18 @@
 #include <tuple>
 
 #include "chain/block_repairer.h"
+#include "chain/ownership_handler.h"
 #include "chain/replicator.h"
-#include "chain/session_order.h"
 
 namespace catena {
 
-// The head's admission of requests into the log during one epoch: deduplication, fencing, the
+// The head's admission of writes into the log during one epoch: deduplication, the owner check, the
 // conversion of sub-block writes into whole blocks, and ENOSPC. Requests are admitted in order of
 // arrival.
 class Sequencer {
  public:
   Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
-            BlockRepairer& repairer, SessionOrder::History& session_history);
+            BlockRepairer& repairer, OwnershipHandler& ownership);
 
   // `sender` is the gateway or the member that relayed the request. A copy of a request that still
   // waits here only changes the route of its reply.
@@ -31,8 +31,8 @@ class Sequencer {
   void handle_credit_timeout() { is_credit_overdue_ = has_queued_requests(); }
 
  private:
-  // The session token, the request number and the operation.
-  using RequestKey = std::tuple<std::uint64_t, std::uint64_t, Operation>;
+  // The session token, the request number and the acquire index.
+  using RequestKey = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
 
   struct QueuedRequest {
     NodeId sender = NodeId::kNone;
@@ -40,8 +40,6 @@ class Sequencer {
     BlockData blocks;
     RequestMemory::Reservation memory;
     std::uint32_t space_probe = 0;
-    TimePoint arrival_time;
-    ClaimDetails claim_details;  // Only for kOpenSession.
     bool is_lookup_started = false;
     std::optional<bool> is_overwrite;
 
@@ -74,16 +72,10 @@ class Sequencer {
   // Requires that `request` lacks credit, and that the members have been asked for it.
   [[nodiscard]] bool should_split(const WriteRequest& request) const;
   void answer_duplicate(const QueuedRequest& queued);
-  [[nodiscard]] std::optional<ReplyStatus> find_session_error(const WriteRequest& request) const;
-  // Returns whether a rollback may have discarded the fence of `generation`.
-  [[nodiscard]] bool is_fence_unknown(std::uint32_t generation) const;
+  [[nodiscard]] ReplyStatus check_request(const WriteRequest& request) const;
   void reject(const QueuedRequest& queued, ReplyStatus status);
-  // `value` is the reply's `session_version`.
-  void reply_after_commit(LogIndex index, const QueuedRequest& queued, ReplyStatus status,
-                          std::uint64_t value);
-  void append(Record record, const RecordTag& tag);
-  void open_session(const QueuedRequest& queued);
-  void append_attachment();
+  void reply_after_commit(LogIndex index, const QueuedRequest& queued, ReplyStatus status);
+  void append(Record record, const WriteRequest& request);
   void acquire_block(std::uint64_t block);
   void start_overwrite_lookup(QueuedRequest& queued);
   void look_up_allocation(Interval range, std::uint64_t sequence, bool should_repair);
@@ -92,10 +84,8 @@ class Sequencer {
   const ReplicaLog& log_;
   Replicator& replicator_;
   BlockRepairer& repairer_;
+  OwnershipHandler& ownership_;
 
-  SessionTable sessions_;  // As of the last record.
-  SessionOrder session_order_;
-  std::uint64_t initial_attachment_sequence_ = log_.get_activation().spec().attachment_sequence();
   std::deque<QueuedRequest> queue_;
   std::map<RequestKey, DeferredReply> deferred_replies_;
   std::uint64_t queued_blocks_ = 0;

@@ -8,7 +8,10 @@ namespace {
 class SessionTableTest : public testing::Test {
  protected:
   static RecordTag make_write(std::uint64_t token, std::uint64_t number, std::uint64_t watermark) {
-    return {.session_token = token, .request_number = number, .watermark = watermark};
+    return {.session_token = token,
+            .request_number = number,
+            .watermark = watermark,
+            .kind = RecordKind::kSessionWrite};
   }
 
   void apply(const RecordTag& tag) {
@@ -21,18 +24,15 @@ class SessionTableTest : public testing::Test {
 
   // Returns the session's generation.
   std::uint32_t open_session(std::uint32_t gateway_number, std::uint64_t token,
-                             const SessionClaim& claim = {.client = 1},
-                             const ClaimDetails& details = {}) {
-    WriteRequest request{.session_token = token,
-                         .gateway = get_gateway(gateway_number),
-                         .operation = Operation::kOpenSession};
-    set_session_claim(request, claim);
-    apply(table_.make_session_tag(request, details));
+                             SessionRequest request = {.client = 1}) {
+    request.session_token = token;
+    request.gateway = get_gateway(gateway_number);
+    apply(table_.make_session_tag(request));
     return table_.find_session(token)->generation;
   }
 
   void close_session(std::uint64_t token) {
-    apply({.session_token = token, .operation = Operation::kCloseSession});
+    apply({.session_token = token, .kind = RecordKind::kCloseSession});
   }
 
   // The session has generation 1 and token 100.
@@ -52,46 +52,17 @@ class SessionTableTest : public testing::Test {
   SessionTable table_;
 };
 
+// Release 0.2.1 wrote these two records after a rollback.
 TEST_F(SessionTableTest, RaisedVersionFencesNobodyAndKeepsDiscardedGenerations) {
   open_session(0, 100);
-  apply(table_.make_version_tag(1000));
+  for (const std::uint64_t watermark : {1000, 1}) {
+    apply(
+        {.session_token = UINT64_MAX, .watermark = watermark, .kind = RecordKind::kAttachSession});
+  }
   EXPECT_FALSE(is_fenced(100));
-  apply(table_.make_version_tag(1000));
   EXPECT_EQ(table_.get_counters().writer_generation, 0);
   EXPECT_EQ(open_session(1, 200), 1002);
   EXPECT_EQ(open_session(2, 300, {.client = 1, .generation = 7}), 7);
-  EXPECT_EQ(open_session(0, 101, {.client = 1, .generation = 9}), 9);
-}
-
-// Version 0.2.0 ignores the token of a kAttachSession record.
-TEST_F(SessionTableTest, PreviousReleaseComputesTheSameCountersForARaisedVersion) {
-  open_session(0, 100);
-  open_session(1, 200);
-  apply(make_write(200, 1, 0));
-  SessionTable previous_table = table_;
-  while (table_.get_counters().version <= 1000) {
-    RecordTag tag = table_.make_version_tag(1000);
-    apply(tag);
-    tag.session_token = 0;
-    Record record;
-    set_tag(record, tag);
-    previous_table.apply(record);
-  }
-  EXPECT_EQ(table_.get_counters().writer_generation, 2);
-  EXPECT_EQ(previous_table.get_counters().writer_generation, 2);
-  EXPECT_EQ(previous_table.get_counters().version, table_.get_counters().version);
-}
-
-TEST_F(SessionTableTest, RemembersAnEvictedClientUntilItIsFenced) {
-  for (std::uint32_t number = 0; number <= SessionTable::kMaxSessionCount; ++number) {
-    EXPECT_FALSE(table_.has_evicted_client());
-    open_session(number, 100 + number);
-  }
-  SessionTable::Encoding encoding;
-  table_ = SessionTable::decode(table_.encode(encoding)).value();
-  EXPECT_TRUE(table_.has_evicted_client());
-  apply(make_write(100 + SessionTable::kMaxSessionCount, 1, 0));
-  EXPECT_FALSE(table_.has_evicted_client());
 }
 
 TEST_F(SessionTableTest, NewerSessionFencesOnlyWithItsFirstWrite) {
@@ -122,7 +93,7 @@ TEST_F(SessionTableTest, RestoredFenceSparesTheWriterThatARollbackHasForgotten) 
   open_session(0, 100);
   apply(make_write(100, 1, 0));
 
-  apply(table_.make_fence_tag(7, 3));
+  apply({.request_number = 3, .watermark = 7, .kind = RecordKind::kAttachSession});
   EXPECT_EQ(table_.get_counters().attachment_sequence, 3);
   EXPECT_EQ(open_session(1, 200, {.client = 1, .generation = 7}), 7);
   open_session(2, 300, {.client = 1, .generation = 6});
@@ -130,18 +101,6 @@ TEST_F(SessionTableTest, RestoredFenceSparesTheWriterThatARollbackHasForgotten) 
   EXPECT_FALSE(is_fenced(200));
   EXPECT_TRUE(is_fenced(300));
   EXPECT_GT(open_session(3, 400), 7);
-}
-
-TEST_F(SessionTableTest, RequestNumberIsNotConfusedWithTheOneAWindowEarlier) {
-  open_session(0, 100);
-  apply(make_write(100, 2, 0));
-  EXPECT_FALSE(table_.has_applied(make_write(100, 1, 0)));
-  EXPECT_TRUE(table_.has_applied(make_write(100, 2, 0)));
-  EXPECT_FALSE(table_.has_applied(make_write(100, 2 + kRequestWindow, 2)));
-
-  apply(make_write(100, 3, 2));
-  EXPECT_TRUE(table_.has_applied(make_write(100, 1, 0)));
-  EXPECT_FALSE(table_.has_applied(make_write(100, 2 + kRequestWindow, 2)));
 }
 
 TEST_F(SessionTableTest, FullTableKeepsTheWriterAndSurvivesEncoding) {
@@ -154,7 +113,7 @@ TEST_F(SessionTableTest, FullTableKeepsTheWriterAndSurvivesEncoding) {
   SessionTable::Encoding encoding;
   const auto decoded = SessionTable::decode(table_.encode(encoding));
   ASSERT_TRUE(decoded);
-  EXPECT_TRUE(decoded->has_applied(make_write(100, 5, 0)));
+  EXPECT_TRUE(decoded->find_session(100)->writes.contains(make_write(100, 5, 0)));
   EXPECT_EQ(decoded->find_session(101), nullptr);
   EXPECT_NE(decoded->find_session(102), nullptr);
   EXPECT_FALSE(SessionTable::decode(table_.encode(encoding).subspan(2)));
@@ -184,23 +143,6 @@ TEST_F(SessionTableTest, EvictedClientStaysFenced) {
   EXPECT_TRUE(is_fenced(101));
 }
 
-TEST_F(SessionTableTest, RenewalNeedsItsCondition) {
-  const std::uint32_t generation = open_session(0, 100);
-  open_session(1, 200);
-  apply(make_write(200, 1, 0));
-  open_session(0, 101, {.client = 2, .generation = generation, .renewal = Renewal::kIfUnfenced});
-  EXPECT_TRUE(is_fenced(101));
-  open_session(0, 102, {.client = 1, .renewal = Renewal::kIfUnused});
-  EXPECT_TRUE(is_fenced(102));
-
-  close_session(200);
-  const std::uint32_t renewed = open_session(0, 103, {.client = 1, .renewal = Renewal::kIfUnused});
-  EXPECT_FALSE(is_fenced(103));
-  EXPECT_GT(
-      open_session(0, 104, {.client = 3, .generation = renewed, .renewal = Renewal::kIfUnfenced}),
-      renewed);
-}
-
 TEST_F(SessionTableTest, TwoSessionsNeverShareAGeneration) {
   open_session(1, 200, {.client = 1, .generation = open_session(0, 100)});
   EXPECT_TRUE(is_fenced(200));
@@ -208,7 +150,7 @@ TEST_F(SessionTableTest, TwoSessionsNeverShareAGeneration) {
 
 TEST_F(SessionTableTest, AttachSelectsANewerClientThatStartedFenced) {
   open_session(0, 100);
-  open_session(0, 200, {.client = 2}, {.is_fenced = 1});
+  open_session(0, 200, {.client = 2, .is_fenced = true});
   ASSERT_TRUE(is_fenced(200));
   apply(table_.make_attach_tag(get_gateway(0), 1));
   EXPECT_FALSE(is_fenced(200));
@@ -219,40 +161,27 @@ TEST_F(SessionTableTest, AttachIgnoresAFencedClientThatHasReturned) {
   open_session(0, 200, {.client = 2});
   apply(table_.make_attach_tag(get_gateway(0), 1));
   close_session(100);
-  open_session(0, 101, {.client = 1, .generation = generation}, {.is_fenced = 1, .may_be_new = 1});
+  open_session(0, 101, {.client = 1, .generation = generation});
   apply(table_.make_attach_tag(get_gateway(0), 2));
   EXPECT_FALSE(is_fenced(200));
 }
 
-TEST_F(SessionTableTest, ClientThatMayBeTheFencedOneIsRenewedOnlyIfTheVolumeIsUnused) {
-  const SessionClaim claim{.client = 1, .renewal = Renewal::kAlways};
-  open_session(1, 200);
-  open_session(0, 100, claim, {.is_fenced = 1, .keeps_fence = 1});
-  EXPECT_TRUE(is_fenced(100));
-  close_session(200);
-  open_session(0, 101, claim, {.is_fenced = 1, .keeps_fence = 1});
-  EXPECT_FALSE(is_fenced(101));
-}
-
-TEST_F(SessionTableTest, FencedSessionOfFormat1FencesEveryOlderClient) {
+TEST_F(SessionTableTest, FencedSessionOfFormat1StaysFenced) {
   load_format_1_session(2);
   EXPECT_TRUE(is_fenced(100));
-
-  open_session(0, 200, {.client = 1});
+  open_session(0, 200);
   EXPECT_FALSE(is_fenced(200));
-  for (const std::uint8_t may_be_new : {1, 0, 1, 0}) {
-    open_session(0, 300, {.client = 2, .may_adopt = 1}, {.may_be_new = may_be_new});
-    EXPECT_TRUE(is_fenced(300));
-    close_session(300);
-  }
 }
 
-TEST_F(SessionTableTest, OnlyAnOlderClientAdoptsASessionOfFormat1) {
+TEST_F(SessionTableTest, StoredRecordAdoptsASessionOfFormat1) {
   load_format_1_session(1);
-  EXPECT_NE(open_session(0, 200, {.client = 1}), 1);
-  EXPECT_NE(open_session(0, 300, {.client = 2, .may_adopt = 1}, {.may_be_new = 1}), 1);
-  EXPECT_EQ(open_session(0, 400, {.client = 3, .may_adopt = 1}), 1);
+  apply({.session_token = 400,
+         .watermark = 1,
+         .gateway = get_gateway(0),
+         .kind = RecordKind::kOpenSession,
+         .client = 3});
   EXPECT_EQ(table_.find_session(100), nullptr);
+  EXPECT_EQ(table_.find_writer(), table_.find_session(400));
 }
 
 }  // namespace

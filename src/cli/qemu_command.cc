@@ -1,8 +1,6 @@
 #include <absl/strings/str_replace.h>
 
-#include <chrono>
 #include <memory>
-#include <random>
 
 #include "base/assign_or_return.h"
 #include "cli/commands.h"
@@ -21,7 +19,6 @@ struct QemuOptions {
   std::string gateway;
   std::string tls_directory;
   std::string psk_identity;
-  bool is_local = false;
   bool is_libvirt = false;
   bool is_json = false;
 };
@@ -54,9 +51,7 @@ std::vector<std::string> make_qemu_arguments(const admin::VolumeInfo& volume,
   std::vector<std::string> arguments;
   if (!options.tls_directory.empty()) {
     block_device["tls-creds"] = node_name + "-tls";
-    if (options.is_local) {
-      block_device["tls-hostname"] = kTlsSocketHostName;
-    }
+    block_device["tls-hostname"] = kTlsSocketHostName;
     arguments = {"-object", make_tls_object(node_name + "-tls", options).dump()};
   }
   // On an error, such as a full cluster, the machine pauses and the guest sees nothing.
@@ -76,9 +71,7 @@ void print_disk_element(const admin::VolumeInfo& volume, const std::string& expo
         "<!-- For the next element, set nbd_tls_x509_cert_dir in the host's qemu.conf to the "
         "directory of the certificate. -->\n");
   }
-  const std::string tls = options.is_local
-                              ? fmt::format(" tls='yes' tlsHostname='{}'", kTlsSocketHostName)
-                              : " tls='yes'";
+  const std::string tls = fmt::format(" tls='yes' tlsHostname='{}'", kTlsSocketHostName);
   const std::string host =
       server.socket_path.empty()
           ? fmt::format("name='{}' port='{}'", escape_xml(server.host), server.port)
@@ -118,34 +111,24 @@ Result<NbdServer> find_server(const ClusterConfig& cluster, const QemuOptions& o
   if (options.tls_directory.empty()) {
     return socket.empty() ? get_local_server(gateway) : NbdServer{.socket_path = socket};
   }
-  if (gateway.nbd_tls_address.empty() || (options.is_local && socket.empty())) {
+  if (gateway.nbd_tls_address.empty() || socket.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "{} has no {}", gateway.id,
                       gateway.nbd_tls_address.empty() ? "nbd_tls_address" : "nbd_socket");
   }
-  return options.is_local ? NbdServer{.socket_path = get_tls_socket_path(socket)}
-                          : NbdServer::from_address(gateway.nbd_tls_address);
-}
-
-// It begins with the Unix time, so that it exceeds the ids that a gateway has forgotten: 32 bits of
-// seconds, 10 of milliseconds, and 22 random ones.
-std::uint64_t generate_start_id() {
-  const auto milliseconds = static_cast<std::uint64_t>(
-      std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1));
-  std::random_device device;
-  return ((milliseconds / 1000) << 32U) | ((milliseconds % 1000) << 22U) |
-         std::uniform_int_distribution<std::uint32_t>(1, (1U << 22U) - 1)(device);
+  return NbdServer{.socket_path = get_tls_socket_path(socket)};
 }
 
 Status print_attachment(const ClusterConfig& cluster, const QemuOptions& options) {
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
-  CATENA_ASSIGN_OR_RETURN(const admin::Response response, show_volume(client, options.volume));
-  const admin::VolumeInfo& volume = response.volume();
+  CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_volume(client, options.volume));
   CATENA_ASSIGN_OR_RETURN(const NbdServer server, find_server(cluster, options));
-  // The gateway knows a local client by its process.
-  const bool has_start_id =
-      !options.tls_directory.empty() && !options.is_local && response.accepts_start_ids();
-  const std::string export_name =
-      format_export_name(volume.name(), volume.id(), has_start_id ? generate_start_id() : 0);
+  if (volume.has_owner()) {
+    fmt::print(stderr,
+               "warning: volume '{}' is owned by {}, so a machine with these arguments can write "
+               "only as the target of its migration, or if it starts after that client has ended\n",
+               volume.name(), volume.owner().description());
+  }
+  const std::string export_name = format_export_name(volume.name(), volume.id());
   const std::vector<std::string> arguments =
       make_qemu_arguments(volume, export_name, server, options);
   if (options.is_json) {
@@ -181,9 +164,8 @@ void add_qemu_command(CLI::App& program) {
           ->type_name("DIR");
   command.add_option("--psk-identity", options->psk_identity, "Use this entry of keys.psk")
       ->needs(tls_directory);
-  command
-      .add_flag("--local", options->is_local,
-                "Use the TLS socket of whichever host runs the machine, instead of one address")
+  command.add_flag("--local")
+      ->description("Has no effect: --tls-dir always uses the TLS socket of the host")
       ->needs(tls_directory);
   command.add_flag("--libvirt", options->is_libvirt, "Print libvirt XML")
       ->excludes(command.add_flag("--json", options->is_json, "Print a JSON list of arguments"));

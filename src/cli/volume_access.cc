@@ -69,14 +69,10 @@ nlohmann::ordered_json make_nbd_options(const NbdServer& server, const std::stri
       {"reconnect-delay", reconnect_delay_seconds}};
 }
 
-Result<admin::Response> show_volume(AdminClient& client, const std::string& name) {
+Result<admin::VolumeInfo> get_volume(AdminClient& client, const std::string& name) {
   admin::Request request;
   request.mutable_show_volume()->set_name(name);
-  return client.call(request);
-}
-
-Result<admin::VolumeInfo> get_volume(AdminClient& client, const std::string& name) {
-  CATENA_ASSIGN_OR_RETURN(const admin::Response response, show_volume(client, name));
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
   return response.volume();
 }
 

@@ -35,7 +35,6 @@ Result<NbdServer> get_local_server(const GatewayEndpoint& gateway);
 nlohmann::ordered_json make_nbd_options(const NbdServer& server, const std::string& volume,
                                         int reconnect_delay_seconds);
 
-Result<admin::Response> show_volume(AdminClient& client, const std::string& name);
 Result<admin::VolumeInfo> get_volume(AdminClient& client, const std::string& name);
 
 }  // namespace catena

@@ -156,7 +156,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   }
 
   std::vector<VolumeId> apply_commit(const MetadataBatch& changes) override {
+    const bool was_unused = gateways_.is_zone_unused();
     std::vector<VolumeId> changed = committed_.apply_changes(changes);
+    if (leader_ && was_unused && !gateways_.is_zone_unused()) {
+      gateways_.mark_first_volume();
+    }
     status_.set_has_seen_commit(true);
     // The operator may replace a store that is rolled back with the current one.
     if (const proto::ClusterRecord& cluster = committed_.get_cluster(); !cluster.is_rolled_back()) {
@@ -200,6 +204,10 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
                type == MessageType::kCommitQueryReply) {
       if (const auto reply = body.take_value<CommitQuery>(); reply && leader_) {
         leader_->handle_commit_query_reply(sender, *reply);
+      }
+    } else if (role == Role::kGateway && type == MessageType::kHandoverReply) {
+      if (const auto reply = parse_protobuf<proto::Handover>(body); reply && leader_) {
+        leader_->handle_handover_reply(*reply);
       }
     } else if (role == Role::kGateway && type == MessageType::kLeaseRevocationReply) {
       if (const auto revocation = body.take_value<LeaseRevocation>(); revocation && leader_) {
@@ -397,17 +405,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       const bool is_leadership_unconfirmed =
           (!entry.body.lookup_names().empty() || entry.body.has_listing()) &&
           !(leader_ && leader_->renew_authority());
-      const std::size_t record_count = gateways_.answer_request(
-          entry.sender, entry.body, is_leadership_unconfirmed, [this](proto::Volume& answer) {
-            answer.set_answer_time(options_.get_unix_time());
-            if (leader_) {
-              leader_->add_session_version(answer);
-            }
-          });
-      if (leader_) {
-        leader_->handle_subscriptions(entry.body);
-      }
-      return record_count;
+      return gateways_.answer_request(entry.sender, entry.body, leader_ != nullptr,
+                                      is_leadership_unconfirmed);
     });
     if (!reports_.empty() || !registrations_.empty() || !gateway_requests_.empty()) {
       lane_task_.schedule();

@@ -504,7 +504,7 @@ TEST_F(ConfigServiceTest, CreationBeyondTheStoresReplicaLimitIsRefused) {
   EXPECT_EQ(get_cluster_status(cluster_).volumes().total(), 1);
 }
 
-TEST_F(ConfigServiceTest, AttachmentToAnUnknownGatewayFencesNobody) {
+TEST_F(ConfigServiceTest, AttachmentToAnUnknownGatewayReleasesNobody) {
   EXPECT_EQ(execute_request("attach_volume { name: 'v1' gateway: 'gateway-7' }").error().code,
             ErrorCode::kNotFound);
   run_load(1s);

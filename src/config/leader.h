@@ -49,19 +49,10 @@ class Leader {
     components_.registry.handle_report(gateway, std::move(report), has_report);
     return zone_.guests.get_report_interval();
   }
-  // Follows GatewayDirectory::answer_request.
-  void handle_subscriptions(const proto::GatewayRequest& request) {
-    components_.chains.handle_subscriptions(request);
+  void handle_handover_reply(const proto::Handover& reply) {
+    components_.handovers.handle_reply(reply);
   }
   bool renew_authority() { return catalog_.renew_authority(); }
-  void add_session_version(proto::Volume& answer) {
-    if (const VolumeState* volume = zone_.find_volume(answer.spec().id());
-        volume != nullptr && volume->session_version) {
-      answer.set_session_version(*volume->session_version);
-      answer.set_is_session_version_undated(volume->is_session_version_undated);
-      answer.set_session_version_age_ns((zone_.get_time() - volume->session_version_time).count());
-    }
-  }
   // See ConfigService::is_store_unchecked.
   [[nodiscard]] bool is_store_unchecked() const;
   [[nodiscard]] bool is_backlogged() const { return zone_.chains.queue.is_backlogged(); }

@@ -33,11 +33,12 @@ class LeaderComponents final : Catalog::Listener,
   Catalog catalog;
   ServerHealth health;
   GatewayRegistry registry;
+  HandoverRequests handovers;
   ChainController chains;
   CommandSender commands;
   FormatGate format_gate;
   const ZoneView view;
-  const AdminContext admin_context{view, catalog, health, registry, chains};
+  const AdminContext admin_context{view, catalog, health, registry, handovers, chains};
 
  private:
   void handle_new_server(const ServerEntry& server) override { health.add_server(server); }

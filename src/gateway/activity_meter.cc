@@ -19,9 +19,10 @@ void ActivityMeter::add_request(bool is_write, std::uint64_t byte_count, Duratio
     requests.latencies.add_latency(latency);
   } else if (status == IoStatus::kNoSpace) {
     errors_.set_no_space(errors_.no_space() + 1);
-  } else if (status == IoStatus::kDamaged || status == IoStatus::kDeleted) {
+  } else if (status == IoStatus::kDamaged || status == IoStatus::kDeleted ||
+             status == IoStatus::kRolledBack) {
     errors_.set_io(errors_.io() + 1);
-  } else if (status == IoStatus::kFenced) {
+  } else if (status == IoStatus::kNotOwner) {
     errors_.set_fenced(errors_.fenced() + 1);
   } else {
     errors_.set_refused(errors_.refused() + 1);
@@ -35,12 +36,16 @@ void ActivityMeter::add_throttling(TimePoint now, Duration delay) {
 }
 
 void ActivityMeter::finish_period(VolumeId volume, TimePoint now, Duration interval,
-                                  Duration waiting_time, proto::GuestReport& report) {
+                                  Duration waiting_time, Duration held_time,
+                                  proto::GuestReport& report) {
   const bool has_error = errors_.ByteSizeLong() != 0;
   const bool is_stalled = waiting_time >= kMinStall;
+  const bool is_held = held_time >= kMinStall;
   const bool has_changed =
-      std::exchange(is_stalled_, is_stalled) != is_stalled || (has_error && !has_reported_error_);
-  if (!has_request_ && !is_stalled && !has_changed) {
+      is_stalled_ != is_stalled || is_held_ != is_held || (has_error && !has_reported_error_);
+  is_stalled_ = is_stalled;
+  is_held_ = is_held;
+  if (!has_request_ && !is_stalled && !is_held && !has_changed) {
     period_start_ = now;
     has_reported_error_ = false;
     throttled_time_ = 0ns;
@@ -62,6 +67,7 @@ void ActivityMeter::finish_period(VolumeId volume, TimePoint now, Duration inter
   const Duration future_time = std::max<Duration>(throttling_end_ - now, 0ns);
   activity.set_throttled_ns((std::exchange(throttled_time_, future_time) - future_time).count());
   activity.set_waiting_ns(is_stalled ? waiting_time.count() : 0);
+  activity.set_held_ns(is_held ? held_time.count() : 0);
   requests_ = {};
   has_request_ = false;
 }

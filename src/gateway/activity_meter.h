@@ -20,10 +20,10 @@ class ActivityMeter {
   void add_throttling(TimePoint now, Duration delay);
 
   // Adds the period to `report` and starts the next, if it has lasted for `interval`, errors have
-  // begun, or a stall has begun or ended. `waiting_time` is the age of the oldest unanswered
-  // request.
+  // begun, or a stall or hold has begun or ended. `waiting_time` is the age of the oldest
+  // unanswered request, and `held_time` the longest wait for another owner.
   void finish_period(VolumeId volume, TimePoint now, Duration interval, Duration waiting_time,
-                     proto::GuestReport& report);
+                     Duration held_time, proto::GuestReport& report);
 
  private:
   struct Requests {
@@ -37,6 +37,7 @@ class ActivityMeter {
   bool has_request_ = false;
   bool has_reported_error_ = false;  // In the previous period.
   bool is_stalled_ = false;
+  bool is_held_ = false;
   std::array<Requests, 2> requests_;  // Reads, and writes.
   proto::ErrorCounts errors_;
   Duration throttled_time_{};  // Until throttling_end_, which may lie in the future.

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <string>
 #include <vector>
 
 #include "base/buffer.h"
@@ -21,11 +22,14 @@ enum class IoStatus : std::uint8_t {
   kInvalid,     // The range is empty or not aligned to kSectorSize.
   kOutOfRange,  // The range ends beyond the volume.
   kReadOnly,
-  kFenced,  // Another client has taken the volume over.
+  kNotOwner,  // The client is outdated, or another one owns the volume.
   kNoSpace,
   kDamaged,  // Every full copy of a block is damaged.
   kDeleted,
+  kRolledBack,  // The volume has lost writes since the client opened it.
 };
+
+enum class Access : std::uint8_t { kRead, kWrite };
 
 struct IoResult {
   // A write that fails, or is abandoned, may have been applied to any subset of its sectors.
@@ -36,6 +40,8 @@ struct IoResult {
   // `examined_length` bytes, which is at least one sector. The rest of those bytes read as zero.
   std::vector<Interval> allocated;
   std::uint64_t examined_length = 0;
+  // kNotOwner: names the other client, and the command that helps.
+  std::string cause;
 };
 
 // One client's connection to a volume. Requests complete in any order, never inside the call that
@@ -57,17 +63,15 @@ class Attachment {
   // `callback` runs after each change of get_spec(), and may destroy the attachment.
   virtual void set_spec_callback(std::function<void()> callback) = 0;
 
-  // Runs `callback`, possibly inside this call, once a restarted gateway would know the client. It
+  // Runs `callback`, possibly inside this call, once the client has its position in the volume's
+  // log and a restarted gateway would know it. Only then may the handshake be answered. `callback`
   // must not use the attachment.
-  virtual void wait_until_recorded(Callback callback) = 0;
-  // For an anonymous client with a cookie base, before its first request. A later call with 0
-  // withdraws the base. Returns whether the session belongs to that client alone.
-  virtual bool set_cookie_base(std::uint64_t cookie_base) = 0;
+  virtual void wait_until_open(Callback callback) = 0;
 
-  // Returns whether a read or write of `byte_count` bytes would now wait neither for the rate
-  // limits nor for a stalled chain. If not, and once no request is in progress, it does that
-  // waiting in advance, and then runs `callback`.
-  virtual bool prepare_transfer(std::uint64_t byte_count, Callback callback) = 0;
+  // Returns whether a transfer of `byte_count` bytes would now wait neither for the rate limits,
+  // nor for a stalled chain, nor for the volume's owner. If not, and once no request is in
+  // progress, it does that waiting in advance, and then runs `callback`.
+  virtual bool prepare_transfer(Access access, std::uint64_t byte_count, Callback callback) = 0;
 
   // Returns whether `is_selected` accepts another volume with a request that is 2 s old.
   [[nodiscard]] virtual bool has_delayed_volume(
@@ -89,6 +93,9 @@ class Attachment {
   virtual void close(Callback callback) = 0;
   // Tells, before an abrupt disconnect, that the client itself has closed its socket.
   virtual void mark_socket_closed() = 0;
+  // `check` returns whether the client has closed its socket, although its input is still being
+  // read. Its writes then wait for no other owner.
+  virtual void set_hangup_check(std::function<bool()> check) = 0;
 };
 
 }  // namespace catena

@@ -2,56 +2,308 @@
 
 #include <algorithm>
 
+#include "base/block.h"
+#include "base/check.h"
+#include "base/probe.h"
+
 namespace catena {
+namespace {
 
-using proto::ClientIdentity;
 using proto::ClientRecord;
+using proto::OwnershipReply;
+using proto::OwnershipRequest;
 
-ClientSession::ClientSession(GatewayContext& context, const proto::Volume& volume,
-                             RequestWindow::Handler& handler, ClientRecord initial_record)
+constexpr Duration kHoldTimeout = 60s;
+// A longer time between two answers to a held write is a stall of the chain, and counts as this.
+constexpr Duration kMaxHoldInterval = 1s;
+// A client's first refusal waits this long for the name of the other client's host.
+constexpr Duration kHostQueryDelay = 100ms;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = kMaxHoldInterval / 2;
+
+// QEMU reads the partition table at its start to guess a geometry, also as a migration target.
+bool is_geometry_probe(const GuestRequest& request) {
+  return request.kind == RequestKind::kRead && request.remaining_range == Interval{0, kSectorSize};
+}
+
+}  // namespace
+
+ClientSession::ClientSession(GatewayContext& context, const proto::Volume& volume, Handler& handler,
+                             ClientRecord initial_record)
     : record(std::move(initial_record)),
-      write_window(context, volume, handler, record),
-      process_timer(context.loop) {}
+      control_window(context, volume, handler),
+      write_window(context, volume, handler),
+      process_timer(context.loop),
+      context_(context),
+      volume_(volume),
+      handler_(handler),
+      retry_timer_(context.loop) {}
 
-bool is_session_of(const ClientSession& session, const ClientIdentity& identity) {
-  const ClientIdentity& owner = session.record.identity();
-  if (session.record.state() == ClientRecord::ENDED) {
-    return false;
+ClientSession::~ClientSession() { end_hold(); }
+
+void ClientSession::mark_restored() {
+  may_own_ = record.generation() != 0 || record.has_first_access_index() ||
+             record.open_epoch() == 0;  // A session of version 2 is saved before it is opened.
+}
+
+bool ClientSession::can_read(const GuestRequest& request) const {
+  return is_open() && (record.has_first_access_index() || is_geometry_probe(request) ||
+                       !context_.is_format_3_enabled());
+}
+
+void ClientSession::save_record() {
+  ++pending_save_count_;
+  context_.client_store.save_record(record, lifetime_.guard([this] {
+    --pending_save_count_;
+    handler_.dispatch_requests();
+  }));
+}
+
+void ClientSession::advance() {
+  if (!open_callbacks.empty() && (is_open() || volume_.is_deleted())) {
+    for (Callback& callback : std::exchange(open_callbacks, {})) {
+      callback();
+    }
   }
-  if (is_anonymous(identity)) {
-    return (owner.program() == identity.program() ||
-            (!owner.credential().empty() && owner.credential() == identity.credential())) &&
-           is_pinned(owner) == is_pinned(identity);
+  if (is_awaiting_handover() && (!is_attached() || volume_.is_deleted())) {
+    for (HandoverCallback& callback : std::exchange(handover_callbacks_, {})) {
+      callback(make_error(ErrorCode::kNotFound, "its newest client has just left"));
+    }
   }
-  // A daemon's program changes when the process that forked it exits.
-  return owner.program() == identity.program() || owner.process() == identity.process();
-}
-
-bool has_same_arguments(const ClientSession& session, const ClientIdentity& identity) {
-  const ClientIdentity& owner = session.record.identity();
-  return is_session_of(session, identity) && owner.start_id() == identity.start_id() &&
-         (owner.implementation() == identity.implementation() ||
-          owner.implementation() == ClientIdentity::UNKNOWN ||
-          identity.implementation() == ClientIdentity::UNKNOWN);
-}
-
-bool may_belong_to(const ClientSession& session, const ClientIdentity& identity) {
-  const ClientIdentity& owner = session.record.identity();
-  if (std::ranges::count(session.record.user_cookie_bases(), identity.cookie_base()) != 0) {
-    return is_session_of(session, identity);
+  if (volume_.is_deleted()) {
+    return;
   }
-  return has_same_arguments(session, identity) && owner.cookie_base() == identity.cookie_base() &&
-         (!is_anonymous(identity) || identity.cookie_base() != 0 ||
-          session.record.matches_any_address() || owner.program() == identity.program());
+  if (write_window.is_version_2() && context_.is_format_3_enabled()) {
+    write_window.suspend();
+  }
+  if (!can_write() && connection_count == 0) {
+    write_window.fail_all(IoStatus::kNotOwner);  // They are abandoned.
+  }
+  if (!has_waiting_write()) {
+    end_hold();
+  }
+  if (!control_window.is_empty() || !is_saved()) {
+    return;
+  }
+  if (!context_.is_format_3_enabled()) {
+    advance_session();
+  } else if (const auto operation = choose_operation()) {
+    send_operation(*operation);
+  }
 }
 
-std::uint32_t get_age_order(const ClientSession& session) {
-  const std::uint32_t generation = session.write_window.get_generation();
-  return generation == 0 ? UINT32_MAX : generation;
+std::optional<OwnershipRequest::Operation> ClientSession::choose_operation() const {
+  if (needs_import()) {
+    return OwnershipRequest::IMPORT;
+  }
+  if (!is_attached()) {
+    return may_own_ && write_window.is_empty() ? std::optional(OwnershipRequest::RELEASE)
+                                               : std::nullopt;
+  }
+  if (record.client_number() == 0) {
+    return OwnershipRequest::OPEN;
+  }
+  // An unanswered write that another client has overwritten would take effect a second time.
+  if (is_awaiting_handover() && write_window.is_empty()) {
+    return OwnershipRequest::QUERY;
+  }
+  if (retry_timer_.is_running()) {
+    return std::nullopt;
+  }
+  if (!record.has_first_access_index() &&
+      (has_waiting_write() || !std::ranges::all_of(waiting_reads, is_geometry_probe))) {
+    return OwnershipRequest::ACCESS;
+  }
+  return has_waiting_write() ? std::optional(OwnershipRequest::ACQUIRE) : std::nullopt;
 }
 
-std::uint32_t get_rank(const ClientSession* session) {
-  return session->record.is_fenced() ? 0 : get_age_order(*session);
+void ClientSession::send_operation(OwnershipRequest::Operation operation) {
+  OwnershipRequest request;
+  request.set_operation(operation);
+  request.set_client_number(record.client_number());
+  request.set_table_version(table_version_);
+  if (operation == OwnershipRequest::IMPORT) {
+    request.set_session_client(record.id());
+    request.set_process_id(record.identity().process_id());
+    request.set_session_generation(record.generation());
+  } else if (operation == OwnershipRequest::ACQUIRE) {
+    CATENA_CHECK(is_open() && record.has_first_access_index(),
+                 "client_number={} acquires volume={} before its first access is saved",
+                 record.client_number(), volume_.spec().id());
+    may_own_ = true;
+    request.set_session_token(write_window.get_token());
+    request.set_first_access_index(record.first_access_index());
+    request.set_handover_index(record.handover_index());
+    request.set_process_id(record.identity().process_id());
+  } else if (operation == OwnershipRequest::RELEASE) {
+    write_window.suspend();
+    if (record.client_number() == 0) {
+      may_own_ = false;
+      return;
+    }
+  }
+  control_window.send_request(std::move(request));
+}
+
+void ClientSession::handle_reply(const OwnershipReply& reply) {
+  const bool is_release = reply.operation() == OwnershipRequest::RELEASE;
+  if (record.is_rolled_back() && !is_release) {
+    return;
+  }
+  table_version_ = reply.table_version();
+  switch (reply.result()) {
+    case OwnershipReply::OK:
+      finish_operation(reply);
+      break;
+    case OwnershipReply::HELD:
+      start_retry_timer(std::chrono::milliseconds(reply.retry_after_ms()));
+      if (reply.operation() == OwnershipRequest::ACQUIRE) {
+        handle_held_write(reply);
+      }
+      break;
+    case OwnershipReply::OUTDATED:
+      handle_outdated_write(reply);
+      break;
+    case OwnershipReply::READ_ONLY:
+      refuse_writes(IoStatus::kReadOnly);
+      break;
+    case OwnershipReply::INVALID:  // The log does not have the record that named this client.
+      may_own_ = may_own_ && !is_release;
+      handler_.fail_rolled_back_client(*this);
+      break;
+    default:  // STALE_VERSION.
+      break;
+  }
+}
+
+void ClientSession::finish_operation(const OwnershipReply& reply) {
+  switch (reply.operation()) {
+    case OwnershipRequest::RELEASE:
+      may_own_ = false;
+      return;
+    case OwnershipRequest::ACQUIRE:
+      // The writes of a client that has left would only outdate its successor.
+      if ((is_held() || !write_window.is_empty()) && !handler_.has_active_connection(*this)) {
+        refuse_writes(IoStatus::kNotOwner, "the client has disconnected");
+      }
+      end_hold();
+      write_window.resume(LogIndex{reply.acquire_index()});
+      return;
+    case OwnershipRequest::ACCESS:
+      record.set_first_access_index(reply.commit_index());
+      break;
+    case OwnershipRequest::QUERY:
+      record.set_handover_index(reply.commit_index());
+      break;
+    default:
+      record.set_client_number(reply.client_number());
+      if (record.open_epoch() == 0) {
+        record.set_open_epoch(reply.epoch());
+      }
+  }
+  record.set_commit_epoch(reply.epoch());
+  record.set_commit_index(reply.commit_index());
+  save_record();
+  if (reply.operation() == OwnershipRequest::QUERY) {
+    retry_timer_.cancel();
+    open_callbacks.emplace_back([callbacks = std::exchange(handover_callbacks_, {}),
+                                 description = record.identity().description()]() mutable {
+      for (HandoverCallback& callback : callbacks) {
+        callback(description);
+      }
+    });
+  }
+}
+
+void ClientSession::start_retry_timer(Duration delay) {
+  retry_timer_.start(std::clamp(delay, kMinRetryDelay, kMaxRetryDelay),
+                     [this] { handler_.dispatch_requests(); });
+}
+
+void ClientSession::handle_outdated_write(const OwnershipReply& reply) {
+  if (handler_.request_host(reply.last_writer()) && !std::exchange(has_awaited_host_, true)) {
+    start_retry_timer(kHostQueryDelay);
+    return;
+  }
+  count_probe("gateway.outdated_write_refused");
+  refuse_writes(IoStatus::kNotOwner, describe_outdated_client(reply));
+}
+
+void ClientSession::handle_held_write(const OwnershipReply& reply) {
+  const TimePoint now = context_.loop.get_time();
+  if (!is_held()) {
+    count_probe("gateway.write_held");
+    ++context_.statistics.held_client_count;
+  }
+  held_duration_ += std::min(now - held_time_.value_or(now), kMaxHoldInterval);
+  held_time_ = now;
+  if (held_duration_ >= kHoldTimeout - kMaxHoldInterval) {
+    handler_.request_host(reply.owner());
+  }
+  if (held_duration_ >= kHoldTimeout || !handler_.has_active_connection(*this)) {
+    count_probe("gateway.held_write_refused");
+    refuse_writes(IoStatus::kNotOwner, describe_held_client(reply));
+  }
+}
+
+// `volume attach` has no effect on an owner of the same gateway.
+std::string ClientSession::describe_held_client(const OwnershipReply& reply) {
+  const NodeId gateway = strip_shard(context_.node);
+  const std::string& name = volume_.spec().name();
+  return fmt::format(
+      "the volume is owned by {}; stop that client, or {}", handler_.describe_writer(reply.owner()),
+      NodeId{reply.owner().gateway()} == gateway
+          ? fmt::format("if this one is its migration target, run `catena volume handover {} {}`",
+                        name, gateway)
+          : fmt::format("run `catena volume attach {} {}` and restart this one", name, gateway));
+}
+
+std::string ClientSession::describe_outdated_client(const OwnershipReply& reply) {
+  const std::string writer = reply.has_last_writer()
+                                 ? handler_.describe_writer(reply.last_writer()) + " has written"
+                                 : "`catena volume attach` has taken effect";
+  return fmt::format(
+      "this client is outdated: {}{}; {}, or if it is the target of a migration, run `catena "
+      "volume handover {} {}`",
+      has_unknown_past() ? "the gateway does not know what it has read, and " : "", writer,
+      is_identified(record.identity()) ? "restart it once the volume has no owner"
+                                       : "connect through the Unix socket of a local gateway",
+      volume_.spec().name(), strip_shard(context_.node));
+}
+
+void ClientSession::refuse_writes(IoStatus status, std::string cause) {
+  end_hold();
+  refusal_cause_ = std::move(cause);
+  handler_.cancel_writes(*this, status);
+  write_window.fail_all(status);
+}
+
+void ClientSession::end_hold() {
+  if (std::exchange(held_time_, std::nullopt)) {
+    --context_.statistics.held_client_count;
+    held_duration_ = 0ns;
+  }
+}
+
+void ClientSession::request_handover(HandoverCallback callback) {
+  handover_callbacks_.push_back(std::move(callback));
+}
+
+void ClientSession::mark_rolled_back() {
+  if (!record.is_rolled_back()) {
+    count_probe("gateway.client_rolled_back");
+    record.set_is_rolled_back(true);
+    record.set_open_epoch(std::max(record.open_epoch(), volume_.epoch()));
+    save_record();
+  }
+  write_window.suspend();
+  refuse_writes(IoStatus::kRolledBack);
+}
+
+void ClientSession::handle_deletion() {
+  may_own_ = false;
+  control_window.fail_all(IoStatus::kDeleted);
+  refuse_writes(IoStatus::kDeleted);
 }
 
 }  // namespace catena

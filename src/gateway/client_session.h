@@ -1,80 +1,133 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "base/lifetime.h"
-#include "gateway/client_record.pb.h"
+#include "gateway/client_identity.h"
+#include "gateway/control_window.h"
 #include "gateway/write_window.h"
 
 namespace catena {
 
-struct AnonymousConnection {
-  proto::ClientIdentity identity;
-  bool is_first_owner = false;  // Its session stands for no earlier client.
-  // No earlier client that it may be has an unknown cookie base.
-  bool has_only_counter_predecessors = true;
-  bool has_read = false;
-  bool has_written = false;
-  bool has_read_partition_table = false;  // As its first request, as a starting QEMU does.
-};
+// A committed state of a volume's log.
+using CommitPosition = std::pair<Epoch, LogIndex>;
 
-// One client's session on one volume. All connections of the client share it, and it outlasts them
-// and the gateway process for as long as the client may return.
-struct ClientSession {
-  ClientSession(GatewayContext& context, const proto::Volume& volume,
-                RequestWindow::Handler& handler, proto::ClientRecord initial_record);
+// One client's dealings with the chain of one volume: its open record, its first access, and the
+// acquisition and release of the volume. All connections of the client share it, and it outlasts
+// them and the gateway process for as long as the client may return. It knows no block protocol.
+class ClientSession {
+ public:
+  class Handler : public RequestWindow::Handler {
+   public:
+    // Returns whether a connection of the client is open and has not begun to disconnect.
+    [[nodiscard]] virtual bool has_active_connection(const ClientSession& session) const = 0;
+    // Fails the client's waiting_writes, and completes none inside this call.
+    virtual void cancel_writes(ClientSession& session, IoStatus status) = 0;
+    // Calls mark_rolled_back, and fails the reads of the client.
+    virtual void fail_rolled_back_client(ClientSession& session) = 0;
+    // Asks for the writer's host name and returns true, unless that is known.
+    virtual bool request_host(const proto::Writer& writer) = 0;
+    // Returns the writer's process and host, for a message.
+    virtual std::string describe_writer(const proto::Writer& writer) = 0;
+  };
+  // Receives the description of the client that has got the handover.
+  using HandoverCallback = std::move_only_function<void(Result<std::string>)>;
 
-  // No request is sent before the record is durable: a restarted gateway would take the client
-  // for a new one.
-  [[nodiscard]] bool is_saved() const { return pending_save_count == 0; }
+  ClientSession(GatewayContext& context, const proto::Volume& volume, Handler& handler,
+                proto::ClientRecord initial_record);
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+  ~ClientSession();
+
+  // For a client of an earlier gateway process, which may have acquired the volume for it.
+  void mark_restored();
+  // Sends the next request that the client's state and its waiting requests need, if none is
+  // undecided. Completes no request of a connection.
+  void advance();
+  void save_record();
+  void request_handover(HandoverCallback callback);
+  // From now on the client neither reads nor writes.
+  void mark_rolled_back();
+  void handle_deletion();
+
+  void handle_reply(const proto::OwnershipReply& reply);
+  void handle_reply(const SessionReply& reply);
+
+  // Nothing rests on a change of the record before it is durable.
+  [[nodiscard]] bool is_saved() const { return pending_save_count_ == 0; }
+  [[nodiscard]] bool is_open() const { return record.open_epoch() != 0 && is_saved(); }
+  [[nodiscard]] bool has_unknown_past() const {
+    return record.has_first_access_index() && record.first_access_index() == 0;
+  }
+  [[nodiscard]] bool can_read(const GuestRequest& request) const;
+  [[nodiscard]] bool can_write() const { return !write_window.is_suspended(); }
+  // No write may be sent meanwhile.
+  [[nodiscard]] bool is_awaiting_handover() const { return !handover_callbacks_.empty(); }
+  // Returns whether its writes wait for another client's release.
+  [[nodiscard]] bool is_held() const { return held_time_.has_value(); }
+  [[nodiscard]] Duration get_held_duration() const { return held_duration_; }
+  // Returns whether the chain may have it as the owner, or may have its session of version 2.
+  [[nodiscard]] bool may_own() const { return may_own_; }
+  [[nodiscard]] bool needs_import() const {
+    return record.generation() != 0 && record.client_number() == 0 && !record.is_rolled_back();
+  }
+  [[nodiscard]] bool is_idle() const {
+    return !may_own_ && control_window.is_empty() && write_window.is_empty();
+  }
+  // Explains the last write that has failed with IoStatus::kNotOwner.
+  [[nodiscard]] const std::string& get_refusal_cause() const { return refusal_cause_; }
 
   proto::ClientRecord record;
+  ControlWindow control_window;
   WriteWindow write_window;
-  GuestRequestList waiting_writes;  // The first request may have fragments in the window.
-  GuestRequestList held_reads;      // Until is_saved.
+  GuestRequestList waiting_writes;       // The first request may have fragments in the window.
+  GuestRequestList waiting_reads;        // Until can_read.
+  std::vector<Callback> open_callbacks;  // Run once is_open.
 
+  // These belong to the ClientTable.
   std::size_t connection_count = 0;
   std::size_t reference_count = 0;  // Includes the attachments that have disconnected cleanly.
-  std::size_t pending_save_count = 0;
-  TimePoint unsaved_time;                // Since when pending_save_count has been nonzero.
-  std::vector<Callback> save_callbacks;  // Run when it reaches zero.
-  bool is_interrupted = false;  // A connection was lost, so the client is expected to return.
-  // A connection has ended without NBD_CMD_DISC. Until then, a process that connects again does so
-  // on purpose.
-  bool was_interrupted = false;
-  // Set while a connection has resumed the session and has not written. It may be another one than
-  // that which was lost, so its disconnect does not end the session.
-  bool is_unconfirmed = false;
-  // The same for the generation of an anonymous client that has closed its socket.
-  bool has_inherited_generation = false;
-  // An anonymous connection has taken the place of a client that may still return.
-  bool may_have_other_owner = false;
-  AnonymousConnection anonymous_connection;  // The last one.
-  bool has_succeeded = false;                // A write has, since the last connection started.
-  std::uint32_t last_fence_generation = 0;   // Of the volume, when a write last succeeded.
-  std::uint64_t departure_attachment_sequence = 0;  // When the last connection ended.
-  bool has_missed_attachment = false;  // `volume attach` has named this gateway since then.
+  bool is_interrupted = false;      // A connection was lost, so the client is expected to return.
+  bool was_disconnected = false;    // A connection has ended without NBD_CMD_DISC.
+  TimePoint connect_time;           // Of the last connection.
   Timer process_timer;
-  Lifetime lifetime;
+
+ private:
+  [[nodiscard]] bool is_attached() const {
+    return record.state() == proto::ClientRecord::ATTACHED && !record.is_rolled_back();
+  }
+  [[nodiscard]] bool has_waiting_write() const {
+    return !can_write() && (!waiting_writes.empty() || !write_window.is_empty());
+  }
+  [[nodiscard]] std::optional<proto::OwnershipRequest::Operation> choose_operation() const;
+  void send_operation(proto::OwnershipRequest::Operation operation);
+  void finish_operation(const proto::OwnershipReply& reply);
+  void handle_held_write(const proto::OwnershipReply& reply);
+  void handle_outdated_write(const proto::OwnershipReply& reply);
+  void start_retry_timer(Duration delay);
+  void refuse_writes(IoStatus status, std::string cause = {});
+  void end_hold();
+  [[nodiscard]] std::string describe_held_client(const proto::OwnershipReply& reply);
+  [[nodiscard]] std::string describe_outdated_client(const proto::OwnershipReply& reply);
+
+  // In version_2_session.cc.
+  void advance_session();
+  void send_session_operation(SessionOperation operation);
+
+  GatewayContext& context_;
+  const proto::Volume& volume_;
+  Handler& handler_;
+  std::size_t pending_save_count_ = 0;
+  bool may_own_ = false;
+  std::uint64_t table_version_ = 0;     // Of the last reply.
+  Timer retry_timer_;                   // Runs after HELD.
+  std::optional<TimePoint> held_time_;  // Of the last HELD, while writes are held.
+  Duration held_duration_{};            // Without the time in which the chain did not serve.
+  bool has_awaited_host_ = false;
+  std::string refusal_cause_;
+  std::vector<HandoverCallback> handover_callbacks_;
+  Lifetime lifetime_;
 };
-
-inline bool is_anonymous(const proto::ClientIdentity& identity) {
-  return identity.process().empty();
-}
-inline bool is_pinned(const proto::ClientIdentity& identity) {
-  return identity.pinned_volume_id() != 0;
-}
-inline bool is_released(const ClientSession& session) {
-  return session.record.state() == proto::ClientRecord::RELEASED;
-}
-
-// Compares anonymous clients only by their credential or user.
-bool is_session_of(const ClientSession& session, const proto::ClientIdentity& identity);
-// Also compares their start ids and implementations.
-bool has_same_arguments(const ClientSession& session, const proto::ClientIdentity& identity);
-// Also compares their cookie bases or else their addresses.
-bool may_belong_to(const ClientSession& session, const proto::ClientIdentity& identity);
-// Is highest for the newest session. One without a generation is about to get the highest.
-std::uint32_t get_age_order(const ClientSession& session);
-// Orders sessions by the right to write.
-std::uint32_t get_rank(const ClientSession* session);
 
 }  // namespace catena

@@ -18,10 +18,10 @@ class ClientStore {
 
   // Returns the records that earlier gateway processes have left.
   virtual std::vector<proto::ClientRecord> load_records() = 0;
-  // Returns the Unix time in seconds since which no record has been lost.
+  // Returns the time, on the clock of ClientIdentity::start_time, since which it has every record.
   [[nodiscard]] virtual double get_start_time() const = 0;
-  // Returns whether records from before that time are known to have been lost.
-  [[nodiscard]] virtual bool has_lost_records() const = 0;
+  // Sets that time to 0 if the store is older than the zone's first volume, which has this age.
+  virtual void handle_first_volume_age(Duration age) = 0;
   // Replaces the record with the same volume and id. `callback` runs once that is durable, in the
   // order of the calls.
   virtual void save_record(const proto::ClientRecord& record, Callback callback) = 0;
@@ -34,7 +34,7 @@ class ClientStore {
   virtual Format load_zone_format() = 0;
   // Saves `format` in the background. It is durable no later than any record that is saved later.
   virtual void save_zone_format(Format format) = 0;
-  // Takes ClientIdentity::program or ClientIdentity::process of a client that is not anonymous.
+  // Takes ClientIdentity::program or ClientIdentity::process of an identified client.
   virtual bool is_process_running(const std::string& process) = 0;
 };
 

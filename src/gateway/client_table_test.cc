@@ -1,76 +1,49 @@
 #include <gmock/gmock.h>
 
 #include "gateway/gateway_fixture.h"
-#include "wire/claim_details.h"
 
 namespace catena {
 namespace {
 
+using proto::OwnerQuery;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
 class ClientTableTest : public GatewayFixture {
  protected:
-  std::unique_ptr<Attachment> attach_with_generation(std::uint32_t generation) {
-    auto attachment = attach_volume();
-    reply_to(take_write(), ReplyStatus::kOk, generation);
-    run_for(1ms);
-    return attachment;
+  [[nodiscard]] const proto::ClientRecord& get_saved_record() const {
+    EXPECT_THAT(client_store_.records, SizeIs(1));
+    return client_store_.records.begin()->second;
   }
 
-  void complete_write(Attachment& attachment) {
-    write_blocks(attachment, 1);
-    run_for(2ms);  // The first write of an anonymous client is saved.
-    reply_to(take_write());
+  OwnerQuery::State query_owner(std::uint64_t client_number) {
+    OwnerQuery query;
+    query.set_volume_id(kVolume);
+    query.set_gateway(std::to_underlying(kGateway));
+    query.set_client_number(client_number);
+    deliver_protobuf(kHead, MessageType::kOwnerQuery, query);
+    const auto replies = take_protobufs<OwnerQuery>(MessageType::kOwnerQueryReply);
+    return replies.empty() ? OwnerQuery::UNKNOWN : replies.front().state();
   }
 
-  static ClaimDetails get_details(SentWrite open) {
-    return open.payload.take_value<ClaimDetails>().value();
+  void disconnect_cleanly(std::unique_ptr<Attachment> attachment) {
+    attachment->close([] {});
+    attachment.reset();
+    grant_requests();
   }
 
-  void use_anonymous_identity() {
-    identity_.clear_process();
-    identity_.set_pinned_volume_id(kVolume);
+  // Returns the request with which a new connection acquires the volume.
+  OwnershipRequest request_acquisition() {
+    const auto attachment = attach_volume();
+    write_blocks(*attachment, 1);
+    return take_ownership_request(OwnershipRequest::ACQUIRE);
   }
 };
 
-TEST_F(ClientTableTest, NoRequestIsSentBeforeItsClientIsSaved) {
-  client_store_.latency = 10ms;
-  const auto attachment = attach_volume();
-  write_blocks(*attachment, 1);
-  attachment->read(0, 512, record_result());
-  EXPECT_THAT(take_writes(), IsEmpty());
-  EXPECT_THAT(take_reads(), IsEmpty());
-
-  run_for(10ms);
-  EXPECT_THAT(take_reads(), SizeIs(1));
-  reply_to(take_write(), ReplyStatus::kOk, 5);
-  EXPECT_THAT(take_writes(), IsEmpty());
-  run_for(11ms);
-  EXPECT_EQ(client_store_.records.begin()->second.generation(), 5);
-  EXPECT_THAT(take_writes(), SizeIs(1));
-}
-
-TEST_F(ClientTableTest, EvictedSessionIsOpenedAgainWithItsGeneration) {
-  const auto attachment = attach_with_generation(5);
-  write_blocks(*attachment, 2);
-  reply_to(take_writes().front(), ReplyStatus::kSessionMismatch);
-  run_for(100ms);
-  const SentWrite open = take_write();
-  EXPECT_EQ(get_session_claim(open).generation, 5);
-
-  reply_to(open, ReplyStatus::kOk, 5);
-  run_for(200ms);
-  for (const SentWrite& write : take_writes()) {
-    EXPECT_EQ(write.session_token, open.session_token);
-    reply_to(write);
-  }
-  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk, IoStatus::kOk));
-}
-
 TEST_F(ClientTableTest, InterruptedClientKeepsItsVolumeWhenTheNameIsReused) {
-  attach_with_generation(1).reset();
+  attach_as_owner().reset();
   record_.set_is_deleted(true);
   push_record();
   record_.set_is_deleted(false);
@@ -96,115 +69,100 @@ TEST_F(ClientTableTest, OlderVolumeTakesTheNameOfADeletedOne) {
   EXPECT_EQ(find_volume("disk").value_or(proto::VolumeSpec()).id(), kVolume);
 }
 
-TEST_F(ClientTableTest, SecondAnonymousConnectionIsAnotherClientUnlessTheFirstIsFenced) {
-  use_anonymous_identity();
-  const auto first = attach_with_generation(5);
-  complete_write(*first);
-  const auto second = attach_volume();
-  const SessionClaim claim = get_session_claim(take_write());
-  EXPECT_THAT(client_store_.records, SizeIs(2));
-  EXPECT_EQ(claim.generation, 5);
-  EXPECT_EQ(claim.renewal, Renewal::kIfUnfenced);
-}
+TEST_F(ClientTableTest, OwnerIsAliveWithoutAConnectionUntilItsProcessExits) {
+  attach_as_owner().reset();
+  const std::uint64_t number = get_saved_record().client_number();
+  restart_gateway();
+  run_for(1s);
+  EXPECT_EQ(query_owner(number), OwnerQuery::ALIVE);
+  EXPECT_EQ(query_owner(number + 1), OwnerQuery::ENDED);
+  EXPECT_THAT(take_ownership_requests(), IsEmpty());
 
-TEST_F(ClientTableTest, SessionsAreOpenedInTheOrderOfTheirClientsAndStateTheirAge) {
-  const auto first = attach_volume();
-  const SentWrite first_open = take_write();
-  identity_ = make_identity("second");
-  const auto second = attach_volume();
-  run_for(100ms);
-  EXPECT_THAT(take_writes(), IsEmpty());
-  reply_to(first_open, ReplyStatus::kOk, 5);
-  EXPECT_GE(Duration(get_details(take_write()).connection_age_ns), 100ms);
-}
-
-TEST_F(ClientTableTest, ClientThatLeavesBeforeItsSessionIsRequestedSendsNothing) {
-  const auto first = attach_volume();
-  const SentWrite first_open = take_write();
-  identity_ = make_identity("second");
-  attach_volume()->close([] {});
+  client_store_.exited_processes.insert(identity_.process());
+  EXPECT_EQ(query_owner(number), OwnerQuery::ENDING);
+  const OwnershipRequest release = take_ownership_request(OwnershipRequest::RELEASE);
+  EXPECT_EQ(release.client_number(), number);
+  reply_to(release);
   run_for(1ms);
-  reply_to(first_open, ReplyStatus::kOk, 5);
-  run_for(10ms);
-  EXPECT_THAT(take_writes(), IsEmpty());
-  EXPECT_THAT(client_store_.records, SizeIs(1));
+  EXPECT_EQ(query_owner(number), OwnerQuery::ENDED);
+  EXPECT_THAT(client_store_.records, IsEmpty());
 }
 
-TEST_F(ClientTableTest, AnonymousClientIsFencedWhileAWriterHasTheSessionThatMayBeItsOwn) {
-  use_anonymous_identity();
-  attach_with_generation(5).reset();
-  const auto successor = attach_volume();
-  complete_write(*successor);
-  const auto returned = attach_volume();
-  const SentWrite open = take_write();
-  EXPECT_EQ(get_session_claim(open).renewal, Renewal::kNever);
-  EXPECT_EQ(get_details(open).is_fenced, 1);
+TEST_F(ClientTableTest, OwnerWithAnOpenSocketIsAliveAfterItsProcessHasExited) {
+  const auto attachment = attach_as_owner();
+  client_store_.exited_processes.insert(identity_.process());
+  EXPECT_EQ(query_owner(get_saved_record().client_number()), OwnerQuery::ALIVE);
+  attachment->set_hangup_check([] { return true; });
+  EXPECT_EQ(query_owner(get_saved_record().client_number()), OwnerQuery::ENDING);
 }
 
-TEST_F(ClientTableTest, AnonymousWriterKeepsItsFenceAfterItsSocketIsClosed) {
-  use_anonymous_identity();
-  identity_.set_implementation(proto::ClientIdentity::OTHER);
-  auto attachment = attach_with_generation(5);
-  complete_write(*attachment);
+TEST_F(ClientTableTest, KilledOwnerIsReleasedAfterItsSentWrites) {
+  auto attachment = attach_as_owner();
+  write_blocks(*attachment, 1);
   attachment->mark_socket_closed();
   attachment.reset();
-  run_for(2ms);
-  reply_to(take_write(), ReplyStatus::kOk, 5 | kWasFencedFlag);
-  run_for(2ms);
-
-  attachment = attach_volume();
-  const ClaimDetails details = get_details(take_write());
-  EXPECT_EQ(details.is_fenced, 1);
-  EXPECT_EQ(details.keeps_fence, 1);
+  run_for(1ms);
+  EXPECT_EQ(query_owner(get_saved_record().client_number()), OwnerQuery::ENDING);
+  EXPECT_THAT(take_ownership_requests(), IsEmpty());
+  reply_to(take_write());
+  take_ownership_request(OwnershipRequest::RELEASE);
 }
 
-TEST_F(ClientTableTest, AnonymousQemuKeepsItsGenerationAfterItsSocketIsClosed) {
-  use_anonymous_identity();
-  identity_.set_implementation(proto::ClientIdentity::QEMU);
-  auto reader = attach_with_generation(5);
-  reader->read(0, 512, record_result());
-  reader->mark_socket_closed();
-  reader.reset();
-  run_for(2ms);
-  reply_to(take_write(), ReplyStatus::kOk, 5);
-  run_for(2ms);
+TEST_F(ClientTableTest, ClientThatClosesItsSocketReturnsWithItsFirstAccess) {
+  auto attachment = attach_as_owner();
+  const proto::ClientRecord record = get_saved_record();
+  attachment->mark_socket_closed();
+  attachment.reset();
+  reply_to(take_ownership_request(OwnershipRequest::RELEASE));
 
-  const auto attachment = attach_volume();
-  attachment->read(0, 512, record_result());
-  run_for(2ms);
-  const SessionClaim claim = get_session_claim(take_write());
-  EXPECT_EQ(claim.generation, 5);
-  EXPECT_EQ(claim.renewal, Renewal::kNever);
+  const OwnershipRequest request = request_acquisition();
+  EXPECT_EQ(request.client_number(), record.client_number());
+  EXPECT_EQ(request.first_access_index(), record.first_access_index());
 }
 
-TEST_F(ClientTableTest, AmbiguousAnonymousClientGetsTheLowerGeneration) {
-  use_anonymous_identity();
-  auto first = attach_with_generation(5);
-  attach_with_generation(6).reset();
+TEST_F(ClientTableTest, DisconnectAfterALostConnectionEndsOnlyAClientThatHasWrittenSince) {
+  attach_as_owner().reset();
+  const std::uint64_t number = get_saved_record().client_number();
+  disconnect_cleanly(attach_volume());
+  EXPECT_EQ(get_saved_record().state(), proto::ClientRecord::RELEASED);
+
+  auto attachment = attach_as_owner();
+  EXPECT_EQ(get_saved_record().client_number(), number);
+  write_blocks(*attachment, 1);
+  reply_to(take_write());
+  disconnect_cleanly(std::move(attachment));
+  EXPECT_THAT(client_store_.records, IsEmpty());
+}
+
+TEST_F(ClientTableTest, ReconnectAfterARestartNeedsNoSave) {
+  attach_as_owner().reset();
+  restart_gateway();
+  client_store_.latency = 1h;
+  EXPECT_NE(request_acquisition().first_access_index(), 0);
+}
+
+TEST_F(ClientTableTest, ProcessThatIsOlderThanTheStoreHasAnUnknownPast) {
+  client_store_.start_time = 100;
+  identity_.set_start_time(100);
+  EXPECT_TRUE(find_volume("disk"));
+  identity_.set_start_time(99);
+  EXPECT_THAT(find_volume("disk").error().message, HasSubstr("pinned name 'disk:7'"));
+  identity_.set_pinned_volume_id(kVolume);
+  EXPECT_EQ(request_acquisition().first_access_index(), 0);
+}
+
+TEST_F(ClientTableTest, EachUnidentifiedConnectionIsAClientWithAnUnknownPast) {
+  identity_ = make_identity("");
+  EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kFailedPrecondition);
+  identity_.set_pinned_volume_id(kVolume);
+  auto first = attach_as_owner();
+  const auto second = attach_volume();
+  EXPECT_THAT(client_store_.records, SizeIs(2));
+  write_blocks(*second, 1);
+  EXPECT_EQ(take_ownership_request(OwnershipRequest::ACQUIRE).first_access_index(), 0);
+
   first.reset();
-
-  const auto returned = attach_volume();
-  const SentWrite close = take_write();
-  EXPECT_EQ(close.operation, Operation::kCloseSession);
-  reply_to(close);
-  run_for(1ms);
-  ASSERT_THAT(client_store_.records, SizeIs(1));
-  EXPECT_EQ(client_store_.records.begin()->second.generation(), 5);
-}
-
-TEST_F(ClientTableTest, AnonymousReaderDoesNotEndAnInterruptedSession) {
-  use_anonymous_identity();
-  attach_with_generation(5).reset();
-  const auto reader = attach_volume();
-  reader->close([] {});
-  run_for(1ms);
-  EXPECT_THAT(take_writes(), IsEmpty());
-
-  const auto writer = attach_volume();
-  complete_write(*writer);
-  writer->close([] {});
-  run_for(1ms);
-  EXPECT_EQ(take_write().operation, Operation::kCloseSession);
+  take_ownership_request(OwnershipRequest::RELEASE);
 }
 
 }  // namespace

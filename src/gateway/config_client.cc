@@ -51,10 +51,8 @@ ConfigClient::ConfigClient(EventLoop& loop, Transport& transport, std::vector<No
 }
 
 void ConfigClient::look_up_volume(const std::string& name, const std::string& tenant,
-                                  Duration timeout, FollowerAnswer follower_answer,
-                                  LookupCallback callback) {
-  lookups_.emplace(
-      name, Lookup{tenant, loop_.get_time() + timeout, follower_answer, std::move(callback)});
+                                  Duration timeout, LookupCallback callback) {
+  lookups_.emplace(name, Lookup{tenant, loop_.get_time() + timeout, std::move(callback)});
   start_deadline_timer();
   schedule_request();
 }
@@ -84,10 +82,14 @@ void ConfigClient::set_attached(VolumeId volume, bool is_attached) {
   schedule_request();
 }
 
-void ConfigClient::set_writer_generation(VolumeId volume, std::uint32_t generation) {
-  subscriptions_.at(volume).writer_generation = generation;
-  changed_volumes_.insert(volume);
-  schedule_request();
+std::string ConfigClient::find_gateway_host(NodeId gateway) {
+  if (const auto entry = gateway_hosts_.find(gateway); entry != gateway_hosts_.end()) {
+    return entry->second;
+  }
+  if (host_queries_.insert(gateway).second) {
+    schedule_request();
+  }
+  return "";
 }
 
 void ConfigClient::set_expects_client(VolumeId volume, bool expects_client) {
@@ -135,6 +137,9 @@ void ConfigClient::send_request() {
   add_lookups(request);
   add_subscription_changes(request);
   add_listing(request);
+  for (const NodeId gateway : std::exchange(host_queries_, {})) {
+    request.add_host_queries(std::to_underlying(gateway));
+  }
   add_guest_report(request);
   send_with_stall_reports(replica_, request);
   is_request_in_flight_ = true;
@@ -223,7 +228,6 @@ void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
     auto& subscription = *request.add_subscriptions();
     subscription.set_volume_id(volume);
     subscription.set_revision(entry->second.revision);
-    subscription.set_writer_generation(entry->second.writer_generation);
     subscription.set_expects_client(entry->second.expects_client);
     if (entry->second.is_attached) {
       request.add_attached_volume_ids(volume);
@@ -324,6 +328,13 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
       count_probe("gateway.subscriptions_lost");
       resubscribe();
     }
+    for (const auto& [gateway, host] : reply.gateway_hosts()) {
+      gateway_hosts_[NodeId{gateway}] = host;
+    }
+    if (reply.has_first_volume_age_ns()) {
+      handler_.handle_first_volume_age(Duration(reply.first_volume_age_ns()) +
+                                       (now - request_time_));
+    }
     const bool is_current = leader_ == replica_ && !reply.is_leadership_unconfirmed();
     for (const proto::Volume& volume : reply.volumes()) {
       if (!volume.is_deleted()) {
@@ -356,8 +367,7 @@ void ConfigClient::finish_lookups(const std::string& name, const proto::VolumeSp
   for (auto entry = lookups_.lower_bound(name); entry != lookups_.end() && entry->first == name;) {
     Lookup& lookup = entry->second;
     const bool is_found = spec != nullptr && is_visible_to(*spec, lookup.tenant);
-    const bool accepts_follower = is_found && lookup.follower_answer != FollowerAnswer::kIsIgnored;
-    if (lookup.request_id == request_id_ && (is_current || accepts_follower)) {
+    if (lookup.request_id == request_id_ && (is_current || is_found)) {
       callbacks.emplace_back(std::move(lookup.callback), is_found);
       entry = lookups_.erase(entry);
     } else {

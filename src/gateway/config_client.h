@@ -35,14 +35,11 @@ class ConfigClient {
     virtual void handle_zone_format(Format format) = 0;
     virtual void handle_volume(const proto::Volume& volume) = 0;
     virtual void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) = 0;
+    // The zone's first volume is at most this old, or it has had none.
+    virtual void handle_first_volume_age(Duration age) = 0;
     // Adds the volumes that were last reported at least `interval` ago.
     virtual void collect_activity(Duration interval, proto::GuestReport& report) = 0;
   };
-
-  // A follower may still know a deleted volume under a name that has been reused, or lack a new
-  // one, so it never decides that a name is unknown. A leader that has not confirmed its leadership
-  // counts as one.
-  enum class FollowerAnswer : std::uint8_t { kIsUnavailable, kIsIgnored };
 
   // Fails with kNotFound, or with kUnavailable on a timeout.
   using LookupCallback = std::move_only_function<void(Status)>;
@@ -53,16 +50,20 @@ class ConfigClient {
 
   // Succeeds if the leader has the volume. The handler receives the volume, also from a follower,
   // before `callback` runs. A volume that `tenant` may not see is answered like an unknown name.
+  // A follower may still know a deleted volume under a name that has been reused, or lack a new
+  // one, so its volume gives kUnavailable and its unknown name is ignored. A leader that has not
+  // confirmed its leadership counts as one.
   void look_up_volume(const std::string& name, const std::string& tenant, Duration timeout,
-                      FollowerAnswer follower_answer, LookupCallback callback);
+                      LookupCallback callback);
   // An empty `tenant` lists the volumes of all tenants.
   void list_volumes(const std::string& tenant, Duration timeout, ListCallback callback);
 
   void subscribe(VolumeId volume, std::uint64_t revision);
   void unsubscribe(VolumeId volume);
   void set_attached(VolumeId volume, bool is_attached);
-  void set_writer_generation(VolumeId volume, std::uint32_t generation);
   void set_expects_client(VolumeId volume, bool expects_client);
+  // Returns the host name of `gateway`. If that is not known, returns an empty one and asks for it.
+  std::string find_gateway_host(NodeId gateway);
   // A report is sent at most once; the caller repeats it for as long as the stall lasts.
   void report_stall(proto::StalledVolume report);
   // Drops `report` unless this gateway is connected to the leader.
@@ -76,14 +77,12 @@ class ConfigClient {
  private:
   struct Subscription {
     std::uint64_t revision = 0;
-    std::uint32_t writer_generation = 0;
     bool is_attached = false;
     bool expects_client = false;
   };
   struct Lookup {
     std::string tenant;
     TimePoint deadline;
-    FollowerAnswer follower_answer;
     LookupCallback callback;
     // The latest request that asked for the name. An earlier reply may predate the volume.
     std::uint64_t request_id = 0;
@@ -149,6 +148,8 @@ class ConfigClient {
   absl::btree_map<VolumeId, proto::StalledVolume> stall_reports_;
   absl::btree_multimap<std::string, Lookup> lookups_;
   std::list<Listing> listings_;
+  absl::btree_map<NodeId, std::string> gateway_hosts_;
+  absl::btree_set<NodeId> host_queries_;  // For the next request.
 
   std::uint64_t request_id_;
   TimePoint request_time_;

@@ -31,7 +31,7 @@ TEST_F(ConfigClientTest, FollowerDoesNotDecideThatANameIsUnknown) {
 TEST_F(ConfigClientTest, ListingWaitsForTheLeader) {
   leader_ = NodeId::kNone;
   std::optional<bool> is_listed;
-  gateway_.list_volumes("", [&](const auto& volumes) { is_listed = volumes.has_value(); });
+  gateway_->list_volumes("", [&](const auto& volumes) { is_listed = volumes.has_value(); });
   run_for(2s);
   EXPECT_EQ(is_listed, std::nullopt);
   EXPECT_LT(config_requests_.size(), 100);
@@ -44,18 +44,19 @@ TEST_F(ConfigClientTest, FollowerThatLacksANewVolumeIsAskedAgain) {
   leader_ = NodeId::kNone;
   Timer creation_timer(world_.get_loop());
   creation_timer.start(300ms, [this] { record_.mutable_spec()->set_name("new"); });
+  answers_lookup_probes_ = false;
   Timer reply_timer(world_.get_loop());
   reply_timer.start(500ms, [this] { reply_to(take_read(), ReplyStatus::kOk); });
   EXPECT_TRUE(find_volume("new"));
 }
 
-TEST_F(ConfigClientTest, LookupWaitsUntilTheLeadershipIsConfirmed) {
+TEST_F(ConfigClientTest, UnknownNameWaitsUntilTheLeadershipIsConfirmed) {
   is_leadership_unconfirmed_ = true;
-  EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(find_volume("other").error().code, ErrorCode::kUnavailable);
 
   Timer confirmation_timer(world_.get_loop());
   confirmation_timer.start(300ms, [this] { is_leadership_unconfirmed_ = false; });
-  EXPECT_TRUE(find_volume("disk"));
+  EXPECT_EQ(find_volume("other").error().code, ErrorCode::kNotFound);
 }
 
 TEST_F(ConfigClientTest, OnlyCachedVolumesAreFoundDuringAnOutage) {
@@ -64,6 +65,7 @@ TEST_F(ConfigClientTest, OnlyCachedVolumesAreFoundDuringAnOutage) {
   run_for(5min);
   EXPECT_EQ(find_volume("other").error().code, ErrorCode::kUnavailable);
 
+  answers_lookup_probes_ = false;
   Timer reply_timer(world_.get_loop());
   reply_timer.start(250ms, [this] { reply_to(take_read(), ReplyStatus::kOk); });
   EXPECT_TRUE(find_volume("disk"));
@@ -72,6 +74,7 @@ TEST_F(ConfigClientTest, OnlyCachedVolumesAreFoundDuringAnOutage) {
 TEST_F(ConfigClientTest, CachedNameIsRefusedUnlessItsChainAnswers) {
   ASSERT_TRUE(find_volume("disk"));
   silent_replicas_ = {kFirstReplica, kSecondReplica};
+  answers_lookup_probes_ = false;
   EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kUnavailable);
 
   identity_.set_pinned_volume_id(kVolume);
@@ -84,24 +87,23 @@ TEST_F(ConfigClientTest, NewClientOfAPinnedNameWaitsForTheChain) {
   ASSERT_TRUE(find_volume("disk"));
   silent_replicas_ = {kFirstReplica, kSecondReplica};
   identity_.set_pinned_volume_id(kVolume);
+  answers_lookup_probes_ = false;
   Timer reply_timer(world_.get_loop());
   reply_timer.start(420ms, [this] { reply_to(take_read(), ReplyStatus::kOk); });
   EXPECT_TRUE(find_volume("disk"));
   EXPECT_FALSE(reply_timer.is_running());
 }
 
-TEST_F(ConfigClientTest, OnlyAClientWithASessionGetsAnUnconfirmedSize) {
-  identity_.set_pinned_volume_id(kVolume);
-  identity_.set_start_id(1);
-  const auto attachment = attach_with_session();
-  silent_replicas_ = {kFirstReplica, kSecondReplica};
-  EXPECT_TRUE(find_volume("disk"));
-  identity_.set_start_id(2);
-  EXPECT_FALSE(find_volume("disk"));
+TEST_F(ConfigClientTest, NoClientGetsASizeThatTheChainHasNotConfirmed) {
+  attach_as_owner().reset();
+  answers_lookup_probes_ = false;
+  EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kUnavailable);
+  identity_ = make_identity("new");
+  EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(ConfigClientTest, SubscribesAgainAfterAFailoverAndOnReturningToTheLeader) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   run_for(2s);
   take_subscribed_replicas();
 
@@ -117,7 +119,7 @@ TEST_F(ConfigClientTest, SubscribesAgainAfterAFailoverAndOnReturningToTheLeader)
 }
 
 TEST_F(ConfigClientTest, MovesToANewLeaderAsSoonAsItIsConnected) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   run_for(2100ms);
   take_subscribed_replicas();
   leader_ = kSecondReplica;
@@ -133,7 +135,7 @@ TEST_F(ConfigClientTest, MovesToANewLeaderAsSoonAsItIsConnected) {
 }
 
 TEST_F(ConfigClientTest, LeavesAReplicaWithoutALeaderOnlyForOneThatHasALeader) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   run_for(2s);
   take_subscribed_replicas();
   isolated_replica_ = kFirstReplica;
@@ -148,7 +150,7 @@ TEST_F(ConfigClientTest, LeavesAReplicaWithoutALeaderOnlyForOneThatHasALeader) {
 }
 
 TEST_F(ConfigClientTest, LeavesASilentReplicaAsSoonAsAnotherLeads) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   run_for(2s);
   take_subscribed_replicas();
   silent_replicas_ = {kFirstReplica};
@@ -159,7 +161,7 @@ TEST_F(ConfigClientTest, LeavesASilentReplicaAsSoonAsAnotherLeads) {
 }
 
 TEST_F(ConfigClientTest, SlowLeaderKeepsItsSubscriptionsAndStallsAreStillReported) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   run_for(2s);
   take_subscribed_replicas();
   silent_replicas_ = {kFirstReplica};
@@ -177,7 +179,7 @@ TEST_F(ConfigClientTest, SlowLeaderKeepsItsSubscriptionsAndStallsAreStillReporte
 }
 
 TEST_F(ConfigClientTest, LeaderThatNeverAnswersIsLeftEverMoreRarely) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   run_for(2s);
   take_subscribed_replicas();
   silent_replicas_ = {kFirstReplica};
@@ -186,7 +188,7 @@ TEST_F(ConfigClientTest, LeaderThatNeverAnswersIsLeftEverMoreRarely) {
 }
 
 TEST_F(ConfigClientTest, SubscribesAgainWhenTheReplicaHasLostItsState) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   run_for(2s);
   take_subscribed_replicas();
   ++subscription_id_;
@@ -195,14 +197,14 @@ TEST_F(ConfigClientTest, SubscribesAgainWhenTheReplicaHasLostItsState) {
 }
 
 TEST_F(ConfigClientTest, EvictsAVolumeOnlyAfterItsLastClientHasExited) {
-  attach_with_session().reset();
+  attach_as_owner().reset();
   world_.run_for(2h);
-  EXPECT_NE(gateway_.attach_volume(kVolume, identity_), nullptr);
+  EXPECT_NE(gateway_->attach_volume(kVolume, identity_), nullptr);
   client_store_.exited_processes.insert(identity_.process());
   world_.run_for(260ms);
-  reply_to(take_write());
+  reply_to(take_ownership_request(OwnershipRequest::RELEASE));
   world_.run_for(2h);
-  EXPECT_EQ(gateway_.attach_volume(kVolume, identity_), nullptr);
+  EXPECT_EQ(gateway_->attach_volume(kVolume, identity_), nullptr);
   EXPECT_TRUE(client_store_.records.empty());
 }
 

@@ -9,11 +9,15 @@
 #include "gateway/volume_client.h"
 #include "wire/codec.h"
 #include "wire/export_name.h"
+#include "wire/write_codec.h"
 
 namespace catena {
 namespace {
 
 constexpr Duration kConfigTimeout = 10s;
+// Below the time after which the NBD server closes a negotiation, so that the client gets a cause.
+constexpr Duration kLookupTimeout = 25s;
+constexpr Duration kConnectionCheckInterval = 1s;
 // Even a cached name is looked up, because its volume may just have been resized or replaced.
 constexpr Duration kCachedLookupTimeout = 200ms;
 constexpr Duration kEvictionInterval = 1min;
@@ -25,44 +29,12 @@ Buffer allocate_zeroes() {
   return zeroes;
 }
 
-// Refuses a plain name to a client that may have used an earlier volume of that name. It applies
-// if the gateway has no record of that, in `store`.
-Status check_name_history(const proto::VolumeSpec& spec, const proto::ClientIdentity& identity,
-                          const ClientStore& store) {
-  const double store_time = store.get_start_time();
-  const proto::NameHistory& history = spec.name_history();
-  const bool has_credential = !identity.tenant().empty();
-  const bool may_be_unrecorded =
-      identity.start_time() < history.reuse_time() &&
-      std::max(identity.start_time(), history.first_use_time()) < store_time;
-  const bool may_be_forgotten =
-      (store.has_lost_records() ||
-       (identity.start_time() != 0 && history.zone_start_time() < store_time)) &&
-      identity.start_time() < std::min(history.rebuild_time(), store_time);
-  if (may_be_unrecorded || may_be_forgotten || (history.has_other_tenant() && !has_credential)) {
-    count_probe("gateway.reused_name_refused");
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "this client may expect a deleted volume of that name; open the pinned name "
-                      "'{}'",
-                      format_export_name(spec.name(), spec.id()));
-  }
-  return {};
-}
-
-// Returns whether `identity` may already have been told a size of the volume.
-bool may_be_reconnecting(VolumeClient& client, const proto::ClientIdentity& identity) {
-  return client.get_clients().is_bound(identity) &&
-         (identity.start_id() == 0 ||
-          std::ranges::any_of(client.get_clients().get_sessions(), [&](const auto& session) {
-            return session.record.identity().start_id() == identity.start_id();
-          }));
-}
-
 }  // namespace
 
 Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_store,
                  GatewayOptions options)
     : credentials_callback_(std::move(options.credentials_callback)),
+      host_(std::move(options.host)),
       certificate_expiry_time_(options.certificate_expiry_time),
       take_refused_identities_(std::move(options.take_refused_identities)),
       monitor_(loop, transport,
@@ -70,10 +42,12 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
       context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this, options.shard_count),
       progress_timer_(loop),
-      eviction_timer_(loop) {
+      eviction_timer_(loop),
+      connection_timer_(loop) {
   transport.set_handler(this);
   restore_sessions();
   evict_unused_volumes();
+  connect_to_members();
 }
 
 Gateway::~Gateway() = default;
@@ -106,67 +80,73 @@ void Gateway::restore_sessions() {
 
 void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& identity,
                           LookupCallback callback) {
-  const bool is_pinned = identity.pinned_volume_id() != 0;
-  const bool is_cached = find_bound_client(name, identity) != nullptr ||
-                         (!is_pinned && find_newest_client(name, identity) != nullptr);
+  look_up_volume(name, identity, context_.loop.get_time() + kLookupTimeout, std::move(callback));
+}
+
+void Gateway::look_up_volume(const std::string& name, const proto::ClientIdentity& identity,
+                             TimePoint deadline, LookupCallback callback) {
+  const bool is_cached = find_named_client(name, identity) != nullptr;
   config_.look_up_volume(
       name, identity.tenant(), is_cached ? kCachedLookupTimeout : kConfigTimeout,
-      ConfigClient::FollowerAnswer::kIsUnavailable,
-      [this, name, identity, callback = std::move(callback)](Status status) mutable {
-        // The chain knows the current size. If it does not answer either, only a client that
-        // reconnects gets the cached one.
-        if (VolumeClient* bound = find_bound_client(name, identity);
-            is_retryable(status) && bound != nullptr && !bound->is_deleted()) {
-          const bool is_new = !may_be_reconnecting(*bound, identity);
-          if (is_new || bound->has_chain()) {
-            confirm_cached_volume(*bound, name, identity,
-                                  is_new ? kConfigTimeout : kCachedLookupTimeout,
-                                  std::move(callback));
-            return;
-          }
-        }
-        Result<proto::VolumeSpec> spec = resolve_name(name, identity, std::move(status));
-        VolumeClient* cached = find_newest_client(name, identity);
-        if (is_retryable(spec) && identity.pinned_volume_id() == 0 && cached != nullptr) {
-          confirm_cached_volume(*cached, name, identity, kConfigTimeout, std::move(callback));
+      [this, name, identity, deadline, callback = std::move(callback)](Status status) mutable {
+        VolumeClient* client = find_named_client(name, identity);
+        const bool is_bound = find_bound_client(name, identity) != nullptr;
+        if (!status && (client == nullptr || (!is_bound && !is_retryable(status)))) {
+          callback(std::unexpected(std::move(status).error()));
+        } else if (client == nullptr) {
+          callback(make_error(ErrorCode::kNotFound, "volume is deleted"));
+        } else if (const proto::VolumeSpec& spec = client->get_spec();
+                   !is_bound && needs_pinned_name(spec, identity)) {
+          count_probe("gateway.plain_name_refused");
+          callback(make_error(
+              ErrorCode::kFailedPrecondition,
+              "this client may expect a deleted volume of that name; open the pinned name '{}'",
+              format_export_name(spec.name(), spec.id())));
+        } else if (client->is_deleted()) {
+          callback(client->get_clients().describe_volume(identity));
         } else {
-          callback(std::move(spec));
+          confirm_volume(*client, name, identity, deadline, std::move(callback));
         }
       });
 }
 
-// A name is not reused while the chain of its previous volume works. An answer of the chain
-// therefore confirms a cached name, as one of the config leader does.
-void Gateway::confirm_cached_volume(VolumeClient& client, const std::string& name,
-                                    const proto::ClientIdentity& identity, Duration timeout,
-                                    LookupCallback callback) {
-  count_probe("gateway.cached_volume_probed");
-  const auto finish_lookup = std::make_shared<ConfigClient::LookupCallback>(
-      [this, name, identity, callback = std::move(callback)](Status status) mutable {
-        if (callback) {
-          std::exchange(callback, nullptr)(resolve_name(name, identity, std::move(status)));
+// An answer of the chain confirms the size. It also confirms a cached name, which is not reused
+// while the chain of its previous volume works.
+void Gateway::confirm_volume(VolumeClient& client, const std::string& name,
+                             const proto::ClientIdentity& identity, TimePoint deadline,
+                             LookupCallback callback) {
+  const auto pending = std::make_shared<LookupCallback>(std::move(callback));
+  const auto handle_answer =
+      std::make_shared<Callback>([this, &client, name, identity, deadline, pending] {
+        if (client.is_deleted()) {
+          look_up_volume(name, identity, deadline, std::exchange(*pending, nullptr));
+        } else {
+          std::exchange(*pending, nullptr)(client.get_clients().describe_volume(identity));
         }
       });
-  client.probe_chain(finish_lookup);
-  config_.look_up_volume(name, identity.tenant(), timeout, ConfigClient::FollowerAnswer::kIsIgnored,
-                         [finish_lookup](Status status) { (*finish_lookup)(std::move(status)); });
+  client.probe_chain(handle_answer);
+  context_.loop.start_timer(
+      std::max(deadline - context_.loop.get_time(), 0ns),
+      lifetime_.guard([name, pending, handle_answer] {
+        if (std::exchange(*handle_answer, nullptr)) {
+          (*pending)(make_error(ErrorCode::kUnavailable,
+                                "its chain does not answer; see `catena volume explain {}`", name));
+        }
+      }));
 }
 
-Result<proto::VolumeSpec> Gateway::resolve_name(const std::string& name,
-                                                const proto::ClientIdentity& identity,
-                                                Status lookup_status) const {
-  VolumeClient* client = find_bound_client(name, identity);
-  if (client == nullptr) {
-    CATENA_RETURN_IF_ERROR(lookup_status);
-    client = identity.pinned_volume_id() == 0 ? find_newest_client(name, identity) : nullptr;
-    if (client == nullptr) {
-      return make_error(ErrorCode::kNotFound, "volume is deleted");
-    }
-    CATENA_RETURN_IF_ERROR(check_name_history(client->get_spec(), identity, context_.client_store));
-  } else if (is_retryable(lookup_status) && !may_be_reconnecting(*client, identity)) {
-    return std::unexpected(std::move(lookup_status).error());
-  }
-  return client->get_clients().describe_volume(identity);
+bool Gateway::needs_pinned_name(const proto::VolumeSpec& spec,
+                                const proto::ClientIdentity& identity) const {
+  VolumeClient* client = find_client(spec.id());
+  return (spec.name_history().has_other_tenant() && identity.tenant().empty()) ||
+         (may_have_unrecorded_past(identity, context_.client_store) &&
+          (client == nullptr || !client->get_clients().has_known_client(identity)));
+}
+
+VolumeClient* Gateway::find_named_client(const std::string& name,
+                                         const proto::ClientIdentity& identity) const {
+  VolumeClient* bound = find_bound_client(name, identity);
+  return bound != nullptr || is_pinned(identity) ? bound : find_newest_client(name, identity);
 }
 
 // Returns the volume that `identity` names by its id, or that it is attached to under `name`.
@@ -179,29 +159,15 @@ VolumeClient* Gateway::find_bound_client(const std::string& name,
   const VolumeId pinned_id = identity.pinned_volume_id();
   for (const VolumeId volume : entry->second) {
     VolumeClient& client = *clients_.at(volume);
-    if (!is_visible_to(client.get_spec(), identity.tenant()) ||
-        can_defer_binding(client, identity)) {
+    if (!is_visible_to(client.get_spec(), identity.tenant())) {
       continue;
     }
-    if ((volume == pinned_id && client.has_chain()) ||
+    if ((volume == pinned_id && !client.is_deleted()) ||
         ((volume == pinned_id || pinned_id == 0) && client.get_clients().is_bound(identity))) {
       return &client;
     }
   }
   return nullptr;
-}
-
-// Returns whether `identity` may negotiate the successor of a deleted volume, because its first
-// request will show whether it is a client of the deleted one. QEMU could not continue with a
-// smaller or a read-only export.
-bool Gateway::can_defer_binding(VolumeClient& client, const proto::ClientIdentity& identity) const {
-  if (!client.is_deleted() || !is_anonymous(identity) || is_pinned(identity)) {
-    return false;
-  }
-  const VolumeClient* successor = find_newest_client(client.get_spec().name(), identity);
-  return successor != nullptr && !successor->get_spec().is_read_only() &&
-         successor->get_spec().size_bytes() >= client.get_spec().size_bytes() &&
-         !client.get_clients().list_cookie_bases(identity).contains(0);
 }
 
 VolumeClient* Gateway::find_newest_client(const std::string& name,
@@ -230,16 +196,8 @@ std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume,
   if (client == nullptr || (client->is_deleted() && !client->get_clients().is_bound(identity))) {
     return nullptr;
   }
-  std::set<std::uint64_t> deleted_cookie_bases;
-  for (const VolumeId other_volume : volume_ids_[client->get_spec().name()]) {
-    if (VolumeClient& other = *clients_.at(other_volume);
-        other.is_deleted() && !client->is_deleted() && !is_pinned(identity)) {
-      deleted_cookie_bases.merge(other.get_clients().list_cookie_bases(identity));
-    }
-  }
   return std::make_unique<VolumeAttachment>(context_.loop, *client,
-                                            client->get_clients().add_connection(identity),
-                                            std::move(deleted_cookie_bases));
+                                            client->get_clients().add_connection(identity));
 }
 
 VolumeClient* Gateway::find_client(VolumeId volume) const {
@@ -264,6 +222,10 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
       context_.transport.send(sender, Lane::kBulk, MessageType::kCommitQueryReply,
                               get_object_bytes(*query));
     }
+  } else if (get_role(sender) == Role::kConfig && type == MessageType::kHandover) {
+    if (auto handover = parse_protobuf<proto::Handover>(body)) {
+      handle_handover(sender, *std::move(handover));
+    }
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kGatewayUpdate) {
     if (const auto update = parse_protobuf<proto::GatewayUpdate>(body)) {
       config_.handle_update(sender, *update);
@@ -277,10 +239,24 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
 }
 
 void Gateway::handle_storage_message(NodeId sender, MessageType type, Buffer body) {
-  if (type == MessageType::kWriteReply) {
-    const auto reply = body.take_value<WriteReply>();
-    if (VolumeClient* client = reply ? find_client(reply->volume) : nullptr) {
-      client->handle_write_reply(*reply);
+  if (const auto write_reply = parse_write_reply(type, body)) {
+    check_reply_format(write_reply->status);
+    if (VolumeClient* client = find_client(write_reply->volume)) {
+      client->handle_write_reply(*write_reply);
+    }
+  } else if (const auto session_reply = parse_session_reply(type, body)) {
+    check_reply_format(session_reply->status);
+    if (VolumeClient* client = find_client(session_reply->volume)) {
+      client->handle_session_reply(*session_reply);
+    }
+  } else if (type == MessageType::kOwnershipReply) {
+    const auto reply = parse_protobuf<proto::OwnershipReply>(body);
+    if (VolumeClient* client = reply ? find_client(reply->volume_id()) : nullptr) {
+      client->handle_ownership_reply(*reply);
+    }
+  } else if (type == MessageType::kOwnerQuery) {
+    if (auto query = parse_protobuf<proto::OwnerQuery>(body)) {
+      handle_owner_query(sender, *std::move(query));
     }
   } else if (type == MessageType::kReadReply) {
     const auto reply = body.take_value<ReadReply>();
@@ -300,6 +276,53 @@ void Gateway::handle_storage_message(NodeId sender, MessageType type, Buffer bod
   }
 }
 
+// A chain may learn of the format gate before the gateway does.
+void Gateway::check_reply_format(ReplyStatus status) {
+  if (status == ReplyStatus::kFormatChanged) {
+    handle_zone_format(Format::k3);
+  }
+}
+
+// Another shard may serve a volume that this one does not know.
+void Gateway::handle_owner_query(NodeId sender, proto::OwnerQuery query) {
+  VolumeClient* client = find_client(query.volume_id());
+  if (client != nullptr && NodeId{query.gateway()} == strip_shard(context_.node)) {
+    handle_zone_format(Format::k3);
+    client->handle_owner_query(sender, std::move(query));
+  }
+}
+
+void Gateway::handle_handover(NodeId leader, proto::Handover handover) {
+  VolumeClient* client = find_client(handover.volume_id());
+  auto send_reply = [&transport = context_.transport, leader,
+                     reply = std::move(handover)](const Result<std::string>& description) mutable {
+    if (description) {
+      reply.set_client(*description);
+    } else {
+      reply.set_error(description.error().message);
+    }
+    send_protobuf(transport, leader, Lane::kBulk, MessageType::kHandoverReply, reply);
+  };
+  if (client != nullptr) {
+    client->start_handover(std::move(send_reply));
+  }
+}
+
+void Gateway::connect_to_members() {
+  for (const VolumeId volume : list_volume_ids()) {
+    clients_.at(volume)->connect_to_members();
+  }
+  connection_timer_.start(kConnectionCheckInterval, [this] { connect_to_members(); });
+}
+
+// The order of `clients_` differs between runs of one simulation.
+std::vector<VolumeId> Gateway::list_volume_ids() const {
+  const auto keys = std::views::keys(clients_);
+  std::vector<VolumeId> volumes(keys.begin(), keys.end());
+  std::ranges::sort(volumes);
+  return volumes;
+}
+
 void Gateway::handle_connection_closed(NodeId peer, Lane lane) {
   if (get_role(peer) == Role::kConfig) {
     config_.handle_connection_closed(peer);
@@ -314,6 +337,9 @@ void Gateway::handle_zone_format(Format format) {
   if (format > context_.zone_format) {
     context_.zone_format = format;
     context_.client_store.save_zone_format(format);
+    for (const VolumeId volume : list_volume_ids()) {
+      clients_.at(volume)->dispatch_requests();
+    }
   }
 }
 
@@ -377,19 +403,16 @@ void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange&
 
 void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
   monitor_.get_peers().send_report();
+  report.set_host(host_);
   report.set_certificate_expiry_time(certificate_expiry_time_);
   if (take_refused_identities_) {
     for (const std::string& identity : take_refused_identities_()) {
       report.add_refused_identities(identity);
     }
   }
-  for (const auto& [volume, client] : clients_) {
-    client->collect_activity(interval, report);
+  for (const VolumeId volume : list_volume_ids()) {
+    clients_.at(volume)->collect_activity(interval, report);
   }
-  // The order of `clients_` differs between runs of one simulation.
-  std::sort(
-      report.mutable_volumes()->pointer_begin(), report.mutable_volumes()->pointer_end(),
-      [](const auto* left, const auto* right) { return left->volume_id() < right->volume_id(); });
 }
 
 void Gateway::start_progress_timer() {

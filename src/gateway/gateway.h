@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "base/lifetime.h"
 #include "gateway/attachment.h"
 #include "gateway/config_client.h"
 #include "gateway/gateway_context.h"
@@ -18,7 +19,9 @@
 #include "gateway/volume_directory.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
+#include "wire/client_messages.h"
 #include "wire/gateway.pb.h"
+#include "wire/ownership.pb.h"
 #include "wire/revocation_log.h"
 
 namespace catena {
@@ -28,6 +31,7 @@ class VolumeClient;
 struct GatewayOptions {
   NodeId node = NodeId::kNone;  // With its shard.
   std::uint32_t shard_count = 1;
+  std::string host;  // Its name, for messages.
   // The caller has given the transport their addresses.
   std::vector<NodeId> config_replicas;
   // If set, receives all valid tenant credentials at the start, and then each change.
@@ -50,6 +54,8 @@ class Gateway final : public VolumeDirectory,
 
   void find_volume(const std::string& name, const proto::ClientIdentity& identity,
                    LookupCallback callback) override;
+  [[nodiscard]] bool needs_pinned_name(const proto::VolumeSpec& spec,
+                                       const proto::ClientIdentity& identity) const override;
   void list_volumes(const std::string& tenant, ListCallback callback) override;
   std::unique_ptr<Attachment> attach_volume(VolumeId volume,
                                             const proto::ClientIdentity& identity) override;
@@ -64,21 +70,29 @@ class Gateway final : public VolumeDirectory,
   void handle_zone_format(Format format) override;
   void handle_volume(const proto::Volume& record) override;
   void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) override;
+  void handle_first_volume_age(Duration age) override {
+    context_.client_store.handle_first_volume_age(age);
+  }
   void handle_revocations(NodeId server, const proto::RevocationExchange& message);
   void collect_activity(Duration interval, proto::GuestReport& report) override;
 
+  [[nodiscard]] std::vector<VolumeId> list_volume_ids() const;
   [[nodiscard]] VolumeClient* find_client(VolumeId volume) const;
   [[nodiscard]] VolumeClient* find_bound_client(const std::string& name,
                                                 const proto::ClientIdentity& identity) const;
-  bool can_defer_binding(VolumeClient& client, const proto::ClientIdentity& identity) const;
   [[nodiscard]] VolumeClient* find_newest_client(const std::string& name,
                                                  const proto::ClientIdentity& identity) const;
-  void confirm_cached_volume(VolumeClient& client, const std::string& name,
-                             const proto::ClientIdentity& identity, Duration timeout,
-                             LookupCallback callback);
-  [[nodiscard]] Result<proto::VolumeSpec> resolve_name(const std::string& name,
-                                                       const proto::ClientIdentity& identity,
-                                                       Status lookup_status) const;
+  [[nodiscard]] VolumeClient* find_named_client(const std::string& name,
+                                                const proto::ClientIdentity& identity) const;
+  void look_up_volume(const std::string& name, const proto::ClientIdentity& identity,
+                      TimePoint deadline, LookupCallback callback);
+  void confirm_volume(VolumeClient& client, const std::string& name,
+                      const proto::ClientIdentity& identity, TimePoint deadline,
+                      LookupCallback callback);
+  void check_reply_format(ReplyStatus status);
+  void handle_owner_query(NodeId sender, proto::OwnerQuery query);
+  void handle_handover(NodeId leader, proto::Handover handover);
+  void connect_to_members();
   VolumeClient& add_client(const proto::Volume& record);
   void restore_sessions();
   void start_progress_timer();
@@ -88,6 +102,7 @@ class Gateway final : public VolumeDirectory,
   std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback_;
   std::uint64_t credentials_revision_ = 0;
   RevocationLog relayed_revocations_;
+  std::string host_;
   double certificate_expiry_time_;
   std::function<std::set<std::string>()> take_refused_identities_;
   ServerMonitor monitor_;
@@ -100,6 +115,8 @@ class Gateway final : public VolumeDirectory,
   std::vector<VolumeId> busy_volumes_;  // Those that had an unanswered message recently.
   Timer progress_timer_;
   Timer eviction_timer_;
+  Timer connection_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace catena

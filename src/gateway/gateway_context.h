@@ -20,6 +20,7 @@ struct GatewayStatistics {
   std::uint64_t resent_message_count = 0;
   std::uint64_t attached_volume_count = 0;
   std::uint64_t stalled_volume_count = 0;
+  std::uint64_t held_client_count = 0;
 };
 
 // What the volumes of one Gateway share.

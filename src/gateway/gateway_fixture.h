@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -15,6 +16,7 @@
 #include "sim/runtime/world.h"
 #include "wire/client_messages.h"
 #include "wire/codec.h"
+#include "wire/write_codec.h"
 
 namespace catena {
 
@@ -68,12 +70,15 @@ class GatewayFixture : public testing::Test {
  protected:
   using SentWrite = SentRequest<WriteRequest>;
   using SentRead = SentRequest<ReadRequest>;
+  using OwnershipRequest = proto::OwnershipRequest;
+  using OwnershipReply = proto::OwnershipReply;
 
   static constexpr NodeId kHead = make_node_id(Role::kStorage, 1);
   static constexpr NodeId kMiddle = make_node_id(Role::kStorage, 2);
   static constexpr NodeId kTail = make_node_id(Role::kStorage, 3);
   static constexpr NodeId kFirstReplica = make_node_id(Role::kConfig, 1);
   static constexpr NodeId kSecondReplica = make_node_id(Role::kConfig, 2);
+  static constexpr NodeId kGateway = make_node_id(Role::kGateway, 1);
   static constexpr VolumeId kVolume = 7;
 
   static proto::ClientIdentity make_identity(const std::string& process,
@@ -91,6 +96,7 @@ class GatewayFixture : public testing::Test {
     record_.mutable_spec()->set_name("disk");
     record_.mutable_spec()->set_size_bytes(kGiB);
     set_chain({kHead, kMiddle, kTail});
+    restart_gateway();
   }
 
   void set_chain(std::initializer_list<NodeId> servers) {
@@ -133,6 +139,7 @@ class GatewayFixture : public testing::Test {
     proto::GatewayUpdate update;
     update.set_request_id(request.request_id());
     update.set_leader(std::to_underlying(replica == isolated_replica_ ? NodeId::kNone : leader_));
+    update.set_zone_format(to_number(zone_format_));
     update.set_subscription_id(subscription_id_);
     update.set_is_leadership_unconfirmed(is_leadership_unconfirmed_);
     update.set_is_listing_complete(request.has_listing());
@@ -143,30 +150,104 @@ class GatewayFixture : public testing::Test {
         update.add_unknown_names(name);
       }
     }
+    for (const std::uint32_t gateway : request.host_queries()) {
+      if (gateway_hosts_.contains(gateway)) {
+        (*update.mutable_gateway_hosts())[gateway] = gateway_hosts_[gateway];
+      }
+    }
     send_update(replica, update);
   }
 
   Result<proto::VolumeSpec> find_volume(const std::string& name) {
     std::optional<Result<proto::VolumeSpec>> result;
-    gateway_.find_volume(name, identity_,
-                         [&](Result<proto::VolumeSpec> spec) { result = std::move(spec); });
+    gateway_->find_volume(name, identity_,
+                          [&](Result<proto::VolumeSpec> spec) { result = std::move(spec); });
     while (!result) {
       run_for(1ms);
+      if (answers_lookup_probes_) {
+        for (const SentRead& probe : take_reads()) {
+          reply_to(probe, ReplyStatus::kOk);
+        }
+      }
     }
     return *result;
   }
 
+  std::unique_ptr<Attachment> start_attachment() {
+    return gateway_->attach_volume(find_volume("disk").value().id(), identity_);
+  }
+
+  // Returns once the handshake has ended.
   std::unique_ptr<Attachment> attach_volume() {
-    auto attachment = gateway_.attach_volume(find_volume("disk").value().id(), identity_);
-    run_for(1ms);  // The client's record is saved.
+    auto attachment = start_attachment();
+    grant_requests();
     return attachment;
   }
 
-  std::unique_ptr<Attachment> attach_with_session() {
+  std::unique_ptr<Attachment> attach_as_owner() {
     auto attachment = attach_volume();
-    reply_to(take_write(), ReplyStatus::kOk, 1);
-    run_for(1ms);  // The generation is saved.
+    attachment->prepare_transfer(Access::kWrite, 0, [] {});
+    grant_requests();
     return attachment;
+  }
+
+  // The attachments of the previous gateway must be destroyed.
+  void restart_gateway() {
+    gateway_.reset();
+    transport_.messages.clear();
+    gateway_.emplace(
+        world_.get_loop(), transport_, client_store_,
+        GatewayOptions{.node = kGateway, .config_replicas = {kFirstReplica, kSecondReplica}});
+  }
+
+  template <typename Message>
+  void deliver_protobuf(NodeId sender, MessageType type, const Message& message) const {
+    transport_.handler->handle_message(sender, Lane::kData, type,
+                                       Buffer::copy_from(to_bytes(message.SerializeAsString())));
+  }
+
+  template <typename Message>
+  std::vector<Message> take_protobufs(MessageType type) {
+    std::vector<Message> messages;
+    for (const auto& message : transport_.take_messages(type)) {
+      messages.push_back(parse_protobuf<Message>(message.body).value());
+    }
+    return messages;
+  }
+  std::vector<OwnershipRequest> take_ownership_requests() {
+    return take_protobufs<OwnershipRequest>(MessageType::kOwnershipRequest);
+  }
+  OwnershipRequest take_ownership_request(OwnershipRequest::Operation expected_operation) {
+    OwnershipRequest request = get_only_request(take_ownership_requests());
+    EXPECT_EQ(request.operation(), expected_operation);
+    return request;
+  }
+
+  // Each reply has the next log index, which also serves as a client number.
+  void reply_to(const OwnershipRequest& request, OwnershipReply::Result result = OwnershipReply::OK,
+                OwnershipReply reply = {}) {
+    reply.set_volume_id(request.volume_id());
+    reply.set_epoch(request.epoch());
+    reply.set_request_id(request.request_id());
+    reply.set_operation(request.operation());
+    reply.set_result(result);
+    reply.set_commit_index(++commit_index_);
+    reply.set_table_version(commit_index_);
+    reply.set_client_number(commit_index_);
+    reply.set_acquire_index(commit_index_);
+    deliver_protobuf(kHead, MessageType::kOwnershipReply, reply);
+  }
+
+  // Answers OK until no OwnershipRequest follows and the records are saved.
+  void grant_requests() {
+    for (bool has_request = true; has_request;) {
+      run_for(1ms);
+      const std::vector<OwnershipRequest> requests = take_ownership_requests();
+      has_request = !requests.empty();
+      for (const OwnershipRequest& request : requests) {
+        reply_to(request);
+      }
+    }
   }
 
   template <typename Request>
@@ -192,19 +273,22 @@ class GatewayFixture : public testing::Test {
   SentWrite take_write() { return get_only_request(take_writes()); }
   SentRead take_read() { return get_only_request(take_reads()); }
 
-  void reply_to(const SentWrite& write, ReplyStatus status = ReplyStatus::kOk,
-                std::uint64_t session_version = 0) const {
-    const WriteReply reply{.volume = write.volume,
-                           .epoch = write.epoch,
-                           .session_token = write.session_token,
-                           .request_number = write.request_number,
-                           .gateway = write.gateway,
-                           .operation = write.operation,
-                           .status = status,
-                           .contention = contention_,
-                           .session_version = session_version};
-    transport_.handler->handle_message(write.reply_server, Lane::kData, MessageType::kWriteReply,
-                                       Buffer::copy_from(get_object_bytes(reply)));
+  void reply_to(const SentWrite& write, ReplyStatus status = ReplyStatus::kOk) {
+    RecordingTransport server;
+    send_write_reply(server, kGateway,
+                     {.volume = write.volume,
+                      .epoch = write.epoch,
+                      .session_token = write.session_token,
+                      .acquire_index = write.acquire_index,
+                      .request_number = write.request_number,
+                      .commit_index = ++commit_index_,
+                      .gateway = write.gateway,
+                      .operation = write.operation,
+                      .status = status,
+                      .contention = contention_,
+                      .is_version_2 = write.is_version_2});
+    transport_.handler->handle_message(write.reply_server, Lane::kData, server.messages[0].type,
+                                       server.messages[0].body);
   }
 
   void reply_to(const SentRead& read, ReplyStatus status, const BlockData& blocks = {}) const {
@@ -247,11 +331,11 @@ class GatewayFixture : public testing::Test {
   RecordingTransport transport_;
   MemoryClientStore client_store_;
   proto::ClientIdentity identity_ = make_identity("vm");
-  Gateway gateway_{world_.get_loop(),
-                   transport_,
-                   client_store_,
-                   {.node = make_node_id(Role::kGateway, 1),
-                    .config_replicas = {kFirstReplica, kSecondReplica}}};
+  std::optional<Gateway> gateway_;
+  Format zone_format_ = Format::k3;
+  std::uint64_t commit_index_ = 0;
+  std::map<std::uint32_t, std::string> gateway_hosts_;
+  bool answers_lookup_probes_ = true;  // The chain does so during find_volume.
   proto::Volume record_;
   NodeId leader_ = kFirstReplica;
   NodeId isolated_replica_ = NodeId::kNone;  // It knows no leader.

@@ -26,6 +26,7 @@ struct GuestRequest {
   std::uint32_t max_range_count = 0;  // Only for kQueryAllocation.
   bool is_first_write = false;        // Of its attachment.
   bool is_probe = false;              // The gateway's own request, which has no attachment.
+  bool is_acquisition = false;        // Writes nothing, and completes once the client may write.
   bool is_prepaid = false;            // The rate limits have been charged for it already.
   std::uint64_t prepayment_bytes =
       0;  // Still to be charged for a later request, before this starts.

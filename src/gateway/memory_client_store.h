@@ -16,8 +16,8 @@ class MemoryClientStore final : public ClientStore {
     const auto values = std::views::values(records);
     return {values.begin(), values.end()};
   }
-  [[nodiscard]] double get_start_time() const override { return 0; }
-  [[nodiscard]] bool has_lost_records() const override { return false; }
+  [[nodiscard]] double get_start_time() const override { return start_time; }
+  void handle_first_volume_age(Duration /*age*/) override {}
   void save_record(const proto::ClientRecord& record, Callback callback) override {
     loop->start_timer(latency, [this, record, callback = std::move(callback)]() mutable {
       records[{record.volume().id(), record.id()}] = record;
@@ -40,6 +40,7 @@ class MemoryClientStore final : public ClientStore {
 
   EventLoop* loop = nullptr;
   Duration latency{};
+  double start_time = 0;
   std::map<std::pair<std::uint64_t, std::uint32_t>, proto::ClientRecord> records;
   std::map<VolumeId, proto::Volume> volumes;
   Format zone_format = Format::k2;

@@ -20,7 +20,7 @@ class ReadWindowTest : public GatewayFixture {
 };
 
 TEST_F(ReadWindowTest, DiscardsTheRepliesOfARevokedEpoch) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   attachment->read(0, kBlockSize, record_result());
   const SentRead read = take_read();
 
@@ -35,7 +35,7 @@ TEST_F(ReadWindowTest, DiscardsTheRepliesOfARevokedEpoch) {
 }
 
 TEST_F(ReadWindowTest, DoesNotConfirmTheRevocationOfAnotherClient) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   attachment->read(0, kBlockSize, record_result());
   const SentRead read = take_read();
 
@@ -45,7 +45,7 @@ TEST_F(ReadWindowTest, DoesNotConfirmTheRevocationOfAnotherClient) {
 }
 
 TEST_F(ReadWindowTest, ReportsAReadAtOnceIfAMemberFailedJustAfterTheLastRequest) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   transport_.handler->handle_connection_closed(kMiddle, Lane::kData);
   attachment->read(0, kBlockSize, record_result());
   run_for(2ms);

@@ -51,7 +51,7 @@ RequestWindow::RequestWindow(GatewayContext& context, const proto::Volume& volum
       turn_timer_(context.loop) {}
 
 TimePoint RequestWindow::get_oldest_start_time() const {
-  if (is_empty()) {
+  if (is_empty() || is_suspended_) {
     return TimePoint::max();
   }
   const Entry& oldest = entries_.begin()->second;
@@ -108,7 +108,7 @@ void RequestWindow::rotate_route(TimePoint now) {
 
 void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
   auto& [number, entry] = item;
-  if (number > get_max_sendable_number()) {
+  if (is_suspended_ || number > get_max_sendable_number()) {
     entry.state = State::kQueued;
     has_unsendable_entries_ = true;
     return;
@@ -186,6 +186,21 @@ void RequestWindow::take_turn() {
   has_turn_ = true;
   transmit_all(State::kQueued);
   has_turn_ = false;
+}
+
+void RequestWindow::suspend() {
+  is_suspended_ = true;
+  for (auto& [number, entry] : entries_) {
+    entry.state = State::kQueued;
+  }
+}
+
+void RequestWindow::resume_sending() {
+  is_suspended_ = false;
+  for (auto& [number, entry] : entries_) {
+    entry.start_time = context_.loop.get_time();
+  }
+  transmit_all(State::kQueued);
 }
 
 void RequestWindow::handle_new_epoch() {
@@ -342,7 +357,9 @@ void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
                                  Contention contention) {
   const auto node = entries_.extract(position);
   const Entry& entry = node.mapped();
-  record_answer(entry);
+  if (!is_suspended_) {
+    record_answer(entry);
+  }
   if (has_refused_entries_ && !refusal_timer_.is_running()) {
     transmit_all(State::kRefused);
   }

@@ -35,8 +35,13 @@ class RequestWindow {
   // a turn is no stall of the chain, so a paced message counts from its turn.
   [[nodiscard]] TimePoint get_oldest_start_time() const;
   // Returns whether a message has been refused or has lost its connection since the last answer.
-  [[nodiscard]] bool is_interrupted() const { return is_interrupted_ && !is_empty(); }
+  [[nodiscard]] bool is_interrupted() const {
+    return is_interrupted_ && !is_empty() && !is_suspended_;
+  }
+  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
 
+  // Keeps the messages but sends none, and they count as no stall.
+  void suspend();
   void handle_new_epoch();
   void handle_connection_closed(NodeId server);
   // Called periodically while the window is not empty, so that no message needs its own timer.
@@ -54,7 +59,7 @@ class RequestWindow {
     kRefused,  // To be sent once the chain has answered another message.
   };
   struct Entry {
-    std::optional<Fragment> fragment;  // Absent in a request that opens or closes the session.
+    std::optional<Fragment> fragment;  // Absent in a ControlWindow.
     TimePoint start_time;
     TimePoint send_time;
     Route route;
@@ -73,6 +78,8 @@ class RequestWindow {
   // An entry with a higher number is queued until earlier ones have finished.
   [[nodiscard]] virtual std::uint64_t get_max_sendable_number() const { return UINT64_MAX; }
 
+  // Ends a suspension, and sends every message again.
+  void resume_sending();
   [[nodiscard]] bool has_byte_capacity(const GuestRequest& request) const;
   void add_entry(std::uint64_t number, std::optional<Fragment> fragment, TimePoint now);
   // Sends the entry, or queues it if the transport's queue is long.
@@ -119,6 +126,7 @@ class RequestWindow {
   TimePoint next_probe_time_;
   Backoff probe_backoff_;
 
+  bool is_suspended_ = false;
   bool is_interrupted_ = false;
   bool has_refused_entries_ = false;
   int refusal_round_count_ = 0;  // Since the last answer.

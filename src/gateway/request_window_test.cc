@@ -35,7 +35,7 @@ class RequestWindowTest : public GatewayFixture {
 
   void write_large_range() { attachment_->write(0, make_data(128 * kKiB), record_result()); }
 
-  std::unique_ptr<Attachment> attachment_ = attach_with_session();
+  std::unique_ptr<Attachment> attachment_ = attach_as_owner();
 };
 
 TEST_F(RequestWindowTest, TailAcknowledgesOnlyWhileItIsConnected) {
@@ -111,7 +111,7 @@ TEST_F(RequestWindowTest, NewEpochResendsEverythingAtOnce) {
   reply_to(old_writes[0], ReplyStatus::kNoSpace);
   reply_to(old_writes[1]);
   reply_to(writes[2], ReplyStatus::kFenced);
-  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk, IoStatus::kFenced));
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk, IoStatus::kNotOwner));
 }
 
 TEST_F(RequestWindowTest, BacklogOfAStallIsPacedForTwiceItsDuration) {
@@ -272,11 +272,11 @@ TEST_F(RequestWindowTest, SendsNothingIntoALongTransportQueue) {
 TEST_F(RequestWindowTest, TransferNeedsAProbeOnlyWithoutARecentAnswer) {
   write_blocks(*attachment_, 1);
   reply_to(take_write());
-  EXPECT_TRUE(attachment_->prepare_transfer(8 * kMiB, [] {}));
+  EXPECT_TRUE(attachment_->prepare_transfer(Access::kRead, 8 * kMiB, [] {}));
   EXPECT_THAT(take_reads(), IsEmpty());
 
   run_for(1s);
-  EXPECT_FALSE(attachment_->prepare_transfer(8 * kMiB, [] {}));
+  EXPECT_FALSE(attachment_->prepare_transfer(Access::kRead, 8 * kMiB, [] {}));
   EXPECT_EQ(take_read().kind, ReadKind::kAllocation);
 }
 

@@ -4,18 +4,16 @@
 
 namespace catena {
 
-VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
-                                   std::set<std::uint64_t> deleted_cookie_bases)
+VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session)
     : volume_(volume),
-      session_(&session),
-      deleted_cookie_bases_(std::move(deleted_cookie_bases)),
+      session_(session),
       spec_timer_(loop),
       close_timer_(loop),
       preparation_timer_(loop) {
   volume_.add_attachment(this);
 }
 
-VolumeAttachment::~VolumeAttachment() { volume_.remove_attachment(this, departure_); }
+VolumeAttachment::~VolumeAttachment() { volume_.remove_attachment(this, disconnect_reason_); }
 
 const proto::VolumeSpec& VolumeAttachment::get_spec() const { return volume_.get_spec(); }
 
@@ -23,30 +21,43 @@ void VolumeAttachment::set_spec_callback(std::function<void()> callback) {
   spec_callback_ = std::move(callback);
 }
 
-void VolumeAttachment::wait_until_recorded(Callback callback) {
-  if (session_->is_saved()) {
+void VolumeAttachment::wait_until_open(Callback callback) {
+  if (session_.is_open() || volume_.is_deleted()) {
     callback();
   } else {
-    session_->save_callbacks.emplace_back(lifetime_.guard(std::move(callback)));
+    session_.open_callbacks.emplace_back(lifetime_.guard(std::move(callback)));
   }
 }
 
-bool VolumeAttachment::set_cookie_base(std::uint64_t cookie_base) {
-  if (expects_deleted_volume_) {
-    return false;
-  }
-  expects_deleted_volume_ = std::exchange(deleted_cookie_bases_, {}).contains(cookie_base);
-  if (expects_deleted_volume_) {
-    volume_.close_attachment(this);
-    return false;
-  }
-  --session_->reference_count;
-  session_ = &volume_.get_clients().set_cookie_base(*session_, cookie_base);
-  ++session_->reference_count;
-  return session_->record.identity().cookie_base() != 0;
+bool VolumeAttachment::is_active() const {
+  return !close_callback_ && !(hangup_check_ && hangup_check_());
 }
 
-bool VolumeAttachment::prepare_transfer(std::uint64_t byte_count, Callback callback) {
+// A held write must not keep memory that the owner's writes need.
+bool VolumeAttachment::prepare_acquisition(Callback& callback) {
+  if (session_.can_write() || acquisition_status_ != IoStatus::kOk) {
+    return true;
+  }
+  if (request_count_ == 0) {
+    ++request_count_;
+    auto completion = [this, callback = std::move(callback)](const IoResult& result) mutable {
+      acquisition_status_ = result.status;
+      preparation_timer_.start(0ns, std::move(callback));
+    };
+    volume_.submit_request({.attachment = this,
+                            .kind = RequestKind::kZero,
+                            .remaining_range = {0, kSectorSize},
+                            .is_acquisition = true,
+                            .completion = std::move(completion)});
+  }
+  return false;
+}
+
+bool VolumeAttachment::prepare_transfer(Access access, std::uint64_t byte_count,
+                                        Callback callback) {
+  if (access == Access::kWrite && !prepare_acquisition(callback)) {
+    return false;
+  }
   if (prepaid_bytes_ >= byte_count) {
     return !volume_.is_chain_silent();
   }
@@ -107,6 +118,9 @@ void VolumeAttachment::submit_request(RequestKind kind, std::uint64_t offset, st
                        .max_range_count = max_range_count,
                        .completion = std::move(completion)};
   request.is_prepaid = std::exchange(prepaid_bytes_, 0) >= length;
+  if (request.is_write()) {
+    request.result.status = std::exchange(acquisition_status_, IoStatus::kOk);
+  }
   volume_.submit_request(std::move(request));
 }
 

@@ -11,18 +11,15 @@ class VolumeClient;
 // The Attachment that a VolumeClient serves.
 class VolumeAttachment final : public Attachment {
  public:
-  // `deleted_cookie_bases` are those of the clients that expect a deleted volume of this name.
-  VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
-                   std::set<std::uint64_t> deleted_cookie_bases);
+  VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session);
   VolumeAttachment(const VolumeAttachment&) = delete;
   VolumeAttachment& operator=(const VolumeAttachment&) = delete;
   ~VolumeAttachment() override;
 
   [[nodiscard]] const proto::VolumeSpec& get_spec() const override;
   void set_spec_callback(std::function<void()> callback) override;
-  void wait_until_recorded(Callback callback) override;
-  bool set_cookie_base(std::uint64_t cookie_base) override;
-  bool prepare_transfer(std::uint64_t byte_count, Callback callback) override;
+  void wait_until_open(Callback callback) override;
+  bool prepare_transfer(Access access, std::uint64_t byte_count, Callback callback) override;
   [[nodiscard]] bool has_delayed_volume(
       absl::FunctionRef<bool(VolumeId)> is_selected) const override;
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
@@ -32,26 +29,28 @@ class VolumeAttachment final : public Attachment {
   void query_allocation(std::uint64_t offset, std::uint64_t length, std::uint32_t max_range_count,
                         Completion completion) override;
   void close(Callback callback) override;
-  void mark_socket_closed() override { departure_ = Departure::kSocketClosed; }
+  void mark_socket_closed() override { disconnect_reason_ = DisconnectReason::kSocketClosed; }
+  void set_hangup_check(std::function<bool()> check) override { hangup_check_ = std::move(check); }
 
   // For the VolumeClient. It calls handle_request_finished before the request's completion.
   void handle_request_finished();
   void handle_spec_changed();
   // For a valid write. Returns whether it is the first.
   bool count_write() { return !std::exchange(has_written_, true); }
-  [[nodiscard]] ClientSession& get_session() const { return *session_; }
-  [[nodiscard]] bool expects_deleted_volume() const { return expects_deleted_volume_; }
+  [[nodiscard]] ClientSession& get_session() const { return session_; }
+  // Returns false once the client has begun to disconnect.
+  [[nodiscard]] bool is_active() const;
 
  private:
   void submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length, Buffer data,
                       Completion completion, std::uint32_t max_range_count = 0);
+  bool prepare_acquisition(Callback& callback);
   void finish_close_if_drained();
 
   VolumeClient& volume_;
-  ClientSession* session_;
-  std::set<std::uint64_t> deleted_cookie_bases_;
-  bool expects_deleted_volume_ = false;
-  Departure departure_ = Departure::kInterrupted;
+  ClientSession& session_;
+  DisconnectReason disconnect_reason_ = DisconnectReason::kInterrupted;
+  std::function<bool()> hangup_check_;
   std::size_t request_count_ = 0;
   bool has_written_ = false;
   std::function<void()> spec_callback_;
@@ -59,6 +58,7 @@ class VolumeAttachment final : public Attachment {
   Callback close_callback_;
   Timer close_timer_;
   std::uint64_t prepaid_bytes_ = 0;
+  IoStatus acquisition_status_ = IoStatus::kOk;  // From prepare_transfer, for the next write.
   Timer preparation_timer_;
   Lifetime lifetime_;
 };

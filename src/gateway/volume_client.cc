@@ -6,6 +6,8 @@
 #include "base/block.h"
 #include "base/probe.h"
 #include "gateway/volume_attachment.h"
+#include "wire/codec.h"
+#include "wire/writer_description.h"
 
 namespace catena {
 namespace {
@@ -21,7 +23,20 @@ constexpr Duration kRecordQueryDelay = 500ms;
 constexpr Duration kFlagQueryInterval = 1s;  // While writes are refused as read-only.
 constexpr std::uint64_t kPromptTransfersPerSecond = 10;
 
+bool is_discarded(const CommitPosition& position, const proto::Rollback& rollback) {
+  return position.first < rollback.epoch() && position.second > rollback.last_index();
+}
+
 }  // namespace
+
+template <typename Function>
+void VolumeClient::for_each_window(Function function) {
+  function(read_window_);
+  for (ClientSession& session : clients_.get_sessions()) {
+    function(session.control_window);
+    function(session.write_window);
+  }
+}
 
 VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
                            const proto::Volume& record, std::function<void()> busy_callback)
@@ -35,7 +50,6 @@ VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
       clients_(context, record_, *this),
       rate_timer_(context.loop) {
   context_.volumes.insert(this);
-  clients_.observe_record(record);
   set_member_addresses();
   rate_limiter_.set_limits(get_spec(), detach_time_);
 }
@@ -86,7 +100,7 @@ void VolumeClient::update_record(const proto::Volume& record) {
     handle_deletion();
     return;
   }
-  clients_.observe_record(record);
+  check_rollbacks(record);
   const bool was_restored = record.epoch() >= record_.epoch() && std::exchange(is_restored_, false);
   if (!was_restored && std::pair(record.epoch(), record.revision()) <=
                            std::pair(record_.epoch(), record_.revision())) {
@@ -112,12 +126,34 @@ void VolumeClient::update_record(const proto::Volume& record) {
     for (const proto::Member& member : record_.members()) {
       context_.transport.reset_connection_backoff(NodeId{member.server()});
     }
-    read_window_.handle_new_epoch();
-    for (ClientSession& session : clients_.get_sessions()) {
-      session.write_window.handle_new_epoch();
-    }
+    for_each_window([](RequestWindow& window) { window.handle_new_epoch(); });
   }
   dispatch_requests();
+}
+
+// Its record is saved before the new chain, so a restart cannot skip a rollback.
+void VolumeClient::check_rollbacks(const proto::Volume& record) {
+  for (ClientSession& session : clients_.get_sessions()) {
+    const proto::ClientRecord& client = session.record;
+    // A config leader of release 0.2.1 does not say which rollback has lost data.
+    const bool is_loss_undated =
+        client.client_number() == 0 && record.has_data_loss() && record.data_loss().epoch() == 0;
+    const auto has_discarded_state = [&](const proto::Rollback& rollback) {
+      return rollback.epoch() > std::max(record_.epoch(), client.open_epoch()) &&
+             (is_loss_undated || is_discarded(commit_position_, rollback) ||
+              is_discarded({client.commit_epoch(), client.commit_index()}, rollback));
+    };
+    if (client.open_epoch() != 0 && !client.is_rolled_back() &&
+        (client.open_epoch() < record.data_loss().epoch() ||
+         std::ranges::any_of(record.rollbacks(), has_discarded_state))) {
+      fail_rolled_back_client(session);
+    }
+  }
+}
+
+void VolumeClient::fail_rolled_back_client(ClientSession& session) {
+  session.mark_rolled_back();
+  cancel_requests(session.waiting_reads, IoStatus::kRolledBack);
 }
 
 void VolumeClient::handle_spec_change() {
@@ -126,52 +162,47 @@ void VolumeClient::handle_spec_change() {
   rate_timer_.cancel();
   throttling_end_ = std::min(throttling_end_, context_.loop.get_time());
   if (spec.is_read_only()) {
-    cancel_writes(IoStatus::kReadOnly);
+    for (ClientSession& session : clients_.get_sessions()) {
+      cancel_writes(session, IoStatus::kReadOnly);
+    }
   }
   for (VolumeAttachment* attachment : attachments_) {
     attachment->handle_spec_changed();
   }
 }
 
-void VolumeClient::cancel_writes(IoStatus status) {
-  for (ClientSession& session : clients_.get_sessions()) {
-    while (!session.waiting_writes.empty()) {
-      cancel_request(session.waiting_writes, session.waiting_writes.begin(), status);
-    }
+void VolumeClient::cancel_requests(GuestRequestList& waiting, IoStatus status) {
+  while (!waiting.empty()) {
+    cancel_request(waiting, waiting.begin(), status);
   }
 }
 
 void VolumeClient::handle_deletion() {
   record_.set_is_deleted(true);
-  cancel_writes(IoStatus::kDeleted);
+  cancel_requests(waiting_reads_, IoStatus::kDeleted);
   for (ClientSession& session : clients_.get_sessions()) {
-    waiting_reads_.splice(waiting_reads_.end(), session.held_reads);
-  }
-  while (!waiting_reads_.empty()) {
-    cancel_request(waiting_reads_, waiting_reads_.begin(), IoStatus::kDeleted);
+    cancel_requests(session.waiting_reads, IoStatus::kDeleted);
+    session.handle_deletion();
   }
   read_window_.fail_all(IoStatus::kDeleted);
-  for (ClientSession& session : clients_.get_sessions()) {
-    session.write_window.fail_all(IoStatus::kDeleted);
-  }
   dispatch_requests();
 }
 
-void VolumeClient::probe_chain(const std::shared_ptr<ConfigClient::LookupCallback>& callback) {
+void VolumeClient::probe_chain(const std::shared_ptr<Callback>& callback) {
   std::erase_if(probe_callbacks_, [](const auto& earlier) { return earlier.expired(); });
   probe_callbacks_.push_back(callback);
   start_probe();
 }
 
 void VolumeClient::start_probe() {
-  if (probe_callbacks_.empty() || is_deleted() || std::exchange(is_probing_, true)) {
+  if (probe_callbacks_.empty() || std::exchange(is_probing_, true)) {
     return;
   }
   auto finish_probe = [this, callbacks = std::exchange(probe_callbacks_, {})](const IoResult&) {
     is_probing_ = false;
     for (const auto& weak_callback : callbacks) {
-      if (const auto callback = weak_callback.lock(); callback && !is_deleted()) {
-        (*callback)(Status());
+      if (const auto callback = weak_callback.lock(); callback && *callback) {
+        std::exchange(*callback, nullptr)();
       }
     }
     start_probe();
@@ -183,25 +214,25 @@ void VolumeClient::start_probe() {
                              .is_probe = true,
                              .is_prepaid = true,
                              .completion = std::move(finish_probe)});
+  if (is_deleted()) {
+    cancel_requests(waiting_reads_, IoStatus::kDeleted);
+  }
   dispatch_requests();
 }
 
 void VolumeClient::restore_session(const proto::ClientRecord& record) {
   clients_.restore_session(record);
-  if (record.written_generation() > writer_generation_) {
-    writer_generation_ = record.written_generation();
-    config_.set_writer_generation(get_spec().id(), writer_generation_);
-  }
   report_expected_clients();
 }
 
 void VolumeClient::report_expected_clients() {
   const auto is_expected = [](const ClientSession& session) {
-    return session.record.state() == proto::ClientRecord::ATTACHED &&
-           session.connection_count == 0 && !session.record.is_fenced();
+    return session.record.state() == proto::ClientRecord::ATTACHED && session.connection_count == 0;
   };
-  config_.set_expects_client(get_spec().id(),
-                             std::ranges::any_of(clients_.get_sessions(), is_expected));
+  const bool expects_client = std::ranges::any_of(clients_.get_sessions(), is_expected);
+  if (std::exchange(expects_client_, expects_client) != expects_client) {
+    config_.set_expects_client(get_spec().id(), expects_client);
+  }
 }
 
 void VolumeClient::add_attachment(VolumeAttachment* attachment) {
@@ -213,16 +244,16 @@ void VolumeClient::add_attachment(VolumeAttachment* attachment) {
 
 void VolumeClient::close_attachment(VolumeAttachment* attachment) {
   if (std::erase(attachments_, attachment) != 0) {
-    clients_.remove_connection(attachment->get_session(), Departure::kDisconnected);
+    clients_.remove_connection(attachment->get_session(), DisconnectReason::kRequested);
     handle_attachments_changed();
   }
 }
 
-void VolumeClient::remove_attachment(VolumeAttachment* attachment, Departure departure) {
+void VolumeClient::remove_attachment(VolumeAttachment* attachment, DisconnectReason reason) {
   --attachment->get_session().reference_count;
   abandon_requests(attachment);
   if (std::erase(attachments_, attachment) != 0) {
-    clients_.remove_connection(attachment->get_session(), departure);
+    clients_.remove_connection(attachment->get_session(), reason);
   }
   handle_attachments_changed();
 }
@@ -233,15 +264,20 @@ void VolumeClient::handle_attachments_changed() {
     is_attached_ = !is_attached_;
     context_.statistics.attached_volume_count += is_attached_ ? 1 : -1;
     config_.set_attached(get_spec().id(), is_attached_);
-    report_expected_clients();
   }
   dispatch_requests();
+}
+
+bool VolumeClient::has_active_connection(const ClientSession& session) const {
+  return std::ranges::any_of(attachments_, [&](const VolumeAttachment* attachment) {
+    return &attachment->get_session() == &session && attachment->is_active();
+  });
 }
 
 void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
   ClientSession& session = attachment->get_session();
   for (GuestRequestList* waiting :
-       {&waiting_reads_, &session.held_reads, &session.waiting_writes}) {
+       {&waiting_reads_, &session.waiting_reads, &session.waiting_writes}) {
     for (auto request = waiting->begin(); request != waiting->end();) {
       const auto current = request++;
       if (current->attachment == attachment) {
@@ -265,8 +301,11 @@ void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
 
 IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
   const auto [begin, end] = request.remaining_range;
-  if (is_deleted() || request.attachment->expects_deleted_volume()) {
+  if (is_deleted()) {
     return IoStatus::kDeleted;
+  }
+  if (request.attachment->get_session().record.is_rolled_back()) {
+    return IoStatus::kRolledBack;
   }
   if (request.is_write() && get_spec().is_read_only() && !is_restored_) {
     return IoStatus::kReadOnly;
@@ -275,7 +314,7 @@ IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
     return IoStatus::kOutOfRange;
   }
   const bool is_aligned = begin % kSectorSize == 0 && end % kSectorSize == 0;
-  return is_aligned && begin != end ? IoStatus::kOk : IoStatus::kInvalid;
+  return is_aligned && begin != end ? request.result.status : IoStatus::kInvalid;
 }
 
 void VolumeClient::submit_request(GuestRequest request) {
@@ -283,13 +322,11 @@ void VolumeClient::submit_request(GuestRequest request) {
   request.arrival_time = context_.loop.get_time();
   request.transfer_size = get_transfer_size(request.kind, request.remaining_range);
   ClientSession& session = request.attachment->get_session();
-  if (request.is_write() && status == IoStatus::kOk) {
+  if (request.is_write() && !request.is_acquisition && status == IoStatus::kOk) {
     request.is_first_write = request.attachment->count_write();
-    clients_.handle_write_submitted(session);
-  } else if (request.kind == RequestKind::kRead) {
-    clients_.handle_read_submitted(session, request.remaining_range);
+    session.record.clear_has_lost_connection();
   }
-  GuestRequestList& reads = session.is_saved() ? waiting_reads_ : session.held_reads;
+  GuestRequestList& reads = session.can_read(request) ? waiting_reads_ : session.waiting_reads;
   GuestRequestList& waiting = request.is_write() ? session.waiting_writes : reads;
   const auto position = waiting.insert(waiting.end(), std::move(request));
   if (status == IoStatus::kOk) {
@@ -317,13 +354,12 @@ bool VolumeClient::is_chain_silent() const {
 void VolumeClient::dispatch_requests() {
   const bool was_idle = !has_unanswered_message();
   clients_.update_sessions();
+  report_expected_clients();
   if (is_deleted()) {
     return;
   }
   for (ClientSession& session : clients_.get_sessions()) {
-    if (session.is_saved()) {
-      waiting_reads_.splice(waiting_reads_.end(), session.held_reads);
-    }
+    admit_reads(session);
   }
   bool is_write = is_write_next_;
   for (int idle_turn_count = 0; idle_turn_count < 2;) {
@@ -345,15 +381,27 @@ void VolumeClient::dispatch_requests() {
   }
 }
 
-// The newest client goes first, so that a fenced one cannot use up its rate limit.
+void VolumeClient::admit_reads(ClientSession& session) {
+  GuestRequestList& reads = session.waiting_reads;
+  while (!reads.empty() && session.can_read(reads.front())) {
+    waiting_reads_.splice(waiting_reads_.end(), reads, reads.begin());
+  }
+}
+
+// The newest client goes first, so that a fenced session cannot use up its rate limit.
 bool VolumeClient::dispatch_write() {
   if (get_spec().is_read_only()) {
     return false;  // A restored flag may be outdated, so writes wait for a current record.
   }
   return std::ranges::any_of(
       std::views::reverse(clients_.get_sessions()), [this](ClientSession& session) {
-        return session.is_saved() &&
-               dispatch_fragment(session.waiting_writes, session.write_window);
+        GuestRequestList& writes = session.waiting_writes;
+        if (!writes.empty() && writes.front().is_acquisition && session.can_write()) {
+          cancel_request(writes, writes.begin(), IoStatus::kOk);
+          return true;
+        }
+        return session.is_saved() && !session.is_awaiting_handover() &&
+               dispatch_fragment(writes, session.write_window);
       });
 }
 
@@ -420,14 +468,6 @@ void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
   if (request.result.status == IoStatus::kOk) {
     request.result.status = status;
   }
-  if (status == IoStatus::kOk && request.is_write() && request.attachment != nullptr) {
-    ClientSession& session = request.attachment->get_session();
-    clients_.handle_write_succeeded(session);
-    if (const std::uint32_t generation = session.write_window.get_generation();
-        std::exchange(writer_generation_, generation) != generation) {
-      config_.set_writer_generation(get_spec().id(), generation);
-    }
-  }
   if (++request.finished_fragment_count == request.fragment_count &&
       !request.has_remaining_range()) {
     complete_request(sent_requests_, fragment.request);
@@ -438,8 +478,14 @@ void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::it
   GuestRequestList finished;
   finished.splice(finished.end(), list, request);
   if (request->attachment != nullptr) {
+    const ClientSession& session = request->attachment->get_session();
+    if (session.record.is_rolled_back() && request->result.status == IoStatus::kOk) {
+      request->result = {.status = IoStatus::kRolledBack};
+    } else if (request->result.status == IoStatus::kNotOwner) {
+      request->result.cause = session.get_refusal_cause();
+    }
     request->attachment->handle_request_finished();
-    if (request->kind != RequestKind::kQueryAllocation) {
+    if (request->kind != RequestKind::kQueryAllocation && !request->is_acquisition) {
       meter_.add_request(request->is_write(), request->transfer_size,
                          context_.loop.get_time() - request->arrival_time, request->result.status);
     }
@@ -458,9 +504,12 @@ void VolumeClient::handle_read_reply(NodeId sender, const ReadReply& reply, Buff
 }
 
 void VolumeClient::handle_write_reply(const WriteReply& reply) {
-  if (reply.status == ReplyStatus::kOk && (reply.session_version & kCommitIndexFlag) != 0) {
-    commit_position_ =
-        std::max(commit_position_, {reply.epoch, reply.session_version & ~kCommitIndexFlag});
+  if (reply.status == ReplyStatus::kOk) {
+    const CommitPosition position(reply.epoch, reply.commit_index);
+    if (std::ranges::any_of(record_.rollbacks(), std::bind_front(is_discarded, position))) {
+      return;
+    }
+    commit_position_ = std::max(commit_position_, position);
   }
   const auto session = std::ranges::find(
       clients_.get_sessions(), reply.session_token,
@@ -475,40 +524,103 @@ void VolumeClient::handle_write_reply(const WriteReply& reply) {
   }
 }
 
+void VolumeClient::handle_ownership_reply(const proto::OwnershipReply& reply) {
+  for (ClientSession& session : clients_.get_sessions()) {
+    if (session.control_window.take_reply(reply)) {
+      if (reply.commit_index() != 0) {
+        commit_position_ = std::max(commit_position_, {reply.epoch(), reply.commit_index()});
+      }
+      session.handle_reply(reply);
+      dispatch_requests();
+    }
+    if (session.control_window.is_interrupted()) {
+      report_stall(context_.loop.get_time());
+    }
+  }
+}
+
+void VolumeClient::handle_session_reply(const SessionReply& reply) {
+  for (ClientSession& session : clients_.get_sessions()) {
+    if (session.control_window.take_reply(reply)) {
+      session.handle_reply(reply);
+      dispatch_requests();
+    }
+    if (session.control_window.is_interrupted()) {
+      report_stall(context_.loop.get_time());
+    }
+  }
+}
+
+void VolumeClient::handle_owner_query(NodeId sender, proto::OwnerQuery query) {
+  query.set_state(clients_.check_owner(query.client_number()));
+  if (query.state() != proto::OwnerQuery::UNKNOWN) {
+    send_protobuf(context_.transport, sender, Lane::kData, MessageType::kOwnerQueryReply, query);
+  }
+  dispatch_requests();
+}
+
+void VolumeClient::start_handover(ClientSession::HandoverCallback callback) {
+  if (ClientSession* session = clients_.find_newest_client()) {
+    session->request_handover(std::move(callback));
+  } else {
+    callback(make_error(ErrorCode::kNotFound, "it has no client of this volume"));
+  }
+  dispatch_requests();
+}
+
+void VolumeClient::connect_to_members() {
+  if (!is_deleted() && std::ranges::any_of(clients_.get_sessions(), &ClientSession::may_own)) {
+    for (const proto::Member& member : record_.members()) {
+      context_.transport.connect(NodeId{member.server()}, Lane::kData);
+    }
+  }
+}
+
+std::string VolumeClient::describe_writer(const proto::Writer& writer) {
+  const NodeId gateway{writer.gateway()};
+  const ClientSession* local = gateway == strip_shard(context_.node)
+                                   ? clients_.find_numbered_client(writer.client_number())
+                                   : nullptr;
+  const std::string description = local != nullptr ? local->record.identity().description() : "";
+  return fmt::format("{} on {}",
+                     description.empty() ? describe_process(writer.process_id()) : description,
+                     describe_gateway(gateway, config_.find_gateway_host(gateway)));
+}
+
 void VolumeClient::handle_connection_closed(NodeId server) {
   const auto& members = record_.members();
   if (std::ranges::find(members, std::to_underlying(server), &proto::Member::server) !=
       members.end()) {
-    read_window_.handle_connection_closed(server);
-    for (ClientSession& session : clients_.get_sessions()) {
-      session.write_window.handle_connection_closed(server);
-    }
+    for_each_window([server](RequestWindow& window) { window.handle_connection_closed(server); });
     report_stall(context_.loop.get_time());
   }
 }
 
 bool VolumeClient::check_progress(TimePoint now) {
-  read_window_.check_timeouts(now);
-  for (ClientSession& session : clients_.get_sessions()) {
-    session.write_window.check_timeouts(now);
-  }
+  for_each_window([now](RequestWindow& window) { window.check_timeouts(now); });
   report_stall(now);
   is_busy_ = has_unanswered_message();
   return is_busy_;
 }
 
 void VolumeClient::collect_activity(Duration interval, proto::GuestReport& report) {
-  report_expected_clients();
   const TimePoint now = context_.loop.get_time();
+  Duration held_time{};
+  for (const ClientSession& session : clients_.get_sessions()) {
+    held_time = std::max(held_time, session.get_held_duration());
+  }
   meter_.finish_period(get_spec().id(), now, interval, is_attached_ ? get_waiting_time(now) : 0ns,
-                       report);
+                       held_time, report);
 }
 
 Duration VolumeClient::get_waiting_time(TimePoint now) {
   TimePoint arrival_time = now;
+  // A held write waits for another client, which is no fault of the cluster.
   const auto include_requests = [&](const GuestRequestList& requests) {
     for (const GuestRequest& request : requests) {
-      if (!request.is_probe) {
+      const bool is_held = request.is_write() && request.attachment != nullptr &&
+                           request.attachment->get_session().is_held();
+      if (!request.is_probe && !is_held) {
         arrival_time = std::min(arrival_time, request.arrival_time);
       }
     }
@@ -517,9 +629,9 @@ Duration VolumeClient::get_waiting_time(TimePoint now) {
   include_requests(waiting_reads_);
   for (const ClientSession& session : clients_.get_sessions()) {
     include_requests(session.waiting_writes);
-    include_requests(session.held_reads);
-    if (session.connection_count > 0 && !session.save_callbacks.empty()) {
-      arrival_time = std::min(arrival_time, session.unsaved_time);
+    include_requests(session.waiting_reads);
+    if (session.connection_count > 0 && !session.open_callbacks.empty()) {
+      arrival_time = std::min(arrival_time, session.connect_time);
     }
   }
   return std::max(now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns);
@@ -540,19 +652,20 @@ void VolumeClient::set_stalled(bool is_stalled) {
 }
 
 bool VolumeClient::has_unanswered_message() {
-  return !read_window_.is_empty() ||
-         std::ranges::any_of(clients_.get_sessions(), [](const ClientSession& session) {
-           return !session.write_window.is_empty();
-         });
+  bool has_message = false;
+  for_each_window([&](const RequestWindow& window) {
+    has_message |= !window.is_empty() && !window.is_suspended();
+  });
+  return has_message;
 }
 
 void VolumeClient::report_stall(TimePoint now) {
-  TimePoint start_time = std::min(now, read_window_.get_oldest_start_time());
-  bool is_interrupted = read_window_.is_interrupted();
-  for (const ClientSession& session : clients_.get_sessions()) {
-    start_time = std::min(start_time, session.write_window.get_oldest_start_time());
-    is_interrupted |= session.write_window.is_interrupted();
-  }
+  TimePoint start_time = now;
+  bool is_interrupted = false;
+  for_each_window([&](const RequestWindow& window) {
+    start_time = std::min(start_time, window.get_oldest_start_time());
+    is_interrupted |= window.is_interrupted();
+  });
   const Duration age = now - start_time;
   stall_age_ = age;
   set_stalled(age >= kStallThreshold || is_interrupted);
@@ -614,7 +727,7 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
   report.set_stalled_ns(age.count());
   std::size_t request_count = waiting_reads_.size() + sent_requests_.size();
   for (const ClientSession& session : clients_.get_sessions()) {
-    request_count += session.waiting_writes.size();
+    request_count += session.waiting_writes.size() + session.waiting_reads.size();
   }
   report.set_waiting_request_count(request_count);
   if (age >= kUnexplainedStallAge && unreachable_members == 0) {

@@ -12,7 +12,7 @@
 namespace catena {
 
 // One volume in a gateway: its cached record, its attachments and their requests.
-class VolumeClient final : private RequestWindow::Handler {
+class VolumeClient final : private ClientSession::Handler {
  public:
   // `busy_callback` runs when check_progress must be called periodically from now on.
   VolumeClient(GatewayContext& context, ConfigClient& config, const proto::Volume& record,
@@ -30,7 +30,7 @@ class VolumeClient final : private RequestWindow::Handler {
   // The record is from the ClientStore, so any other replaces it.
   void mark_restored();
   // Returns the highest position that the chain has acknowledged to this object.
-  [[nodiscard]] std::pair<Epoch, LogIndex> get_commit_position() const { return commit_position_; }
+  [[nodiscard]] CommitPosition get_commit_position() const { return commit_position_; }
   ClientTable& get_clients() { return clients_; }
   // Returns since when no client or request has needed this object, or TimePoint::max().
   [[nodiscard]] TimePoint get_unused_since() const;
@@ -39,6 +39,16 @@ class VolumeClient final : private RequestWindow::Handler {
   void update_record(const proto::Volume& record);
   void handle_read_reply(NodeId sender, const ReadReply& reply, Buffer payload);
   void handle_write_reply(const WriteReply& reply);
+  void handle_ownership_reply(const proto::OwnershipReply& reply);
+  void handle_session_reply(const SessionReply& reply);
+  void handle_owner_query(NodeId sender, proto::OwnerQuery query);
+  // Lets the next write of the newest client acquire the volume, whoever owns it.
+  void start_handover(ClientSession::HandoverCallback callback);
+  // Keeps a connection to each member while a client may own the volume, because the head cannot
+  // connect to a gateway to ask about its owner.
+  void connect_to_members();
+  // Sends the control requests, and as many fragments as the windows and the rate limits allow.
+  void dispatch_requests() override;
   void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {
     read_window_.handle_lease_revocation(leader, revocation);
   }
@@ -48,15 +58,15 @@ class VolumeClient final : private RequestWindow::Handler {
   void collect_activity(Duration interval, proto::GuestReport& report);
 
   // Runs `callback`, if it still exists, once the chain has answered a read that starts from now
-  // on.
-  void probe_chain(const std::shared_ptr<ConfigClient::LookupCallback>& callback);
+  // on, which brings the chain's record, or once the volume is deleted.
+  void probe_chain(const std::shared_ptr<Callback>& callback);
 
   void restore_session(const proto::ClientRecord& record);
   void add_attachment(VolumeAttachment* attachment);
   // The attachment has disconnected cleanly and has no request left.
   void close_attachment(VolumeAttachment* attachment);
   // The attachment is being destroyed, after close_attachment or instead of it.
-  void remove_attachment(VolumeAttachment* attachment, Departure departure);
+  void remove_attachment(VolumeAttachment* attachment, DisconnectReason reason);
   void submit_request(GuestRequest request);
   // Returns whether the chain has just answered, and the rate limits admit `byte_count` bytes soon.
   [[nodiscard]] bool can_transfer_promptly(std::uint64_t byte_count) const;
@@ -72,12 +82,23 @@ class VolumeClient final : private RequestWindow::Handler {
   void handle_attachments_changed();
   void report_expected_clients();
   void start_probe();
-  void cancel_writes(IoStatus status);
+  void cancel_requests(GuestRequestList& waiting, IoStatus status);
+  // Fails the clients that may have seen a state which a rollback in `record` has discarded.
+  void check_rollbacks(const proto::Volume& record);
   void abandon_requests(VolumeAttachment* attachment);
 
+  [[nodiscard]] bool has_active_connection(const ClientSession& session) const override;
+  void cancel_writes(ClientSession& session, IoStatus status) override {
+    cancel_requests(session.waiting_writes, status);
+  }
+  void fail_rolled_back_client(ClientSession& session) override;
+  bool request_host(const proto::Writer& writer) override {
+    return writer.gateway() != 0 && config_.find_gateway_host(NodeId{writer.gateway()}).empty();
+  }
+  std::string describe_writer(const proto::Writer& writer) override;
+
   [[nodiscard]] IoStatus validate_request(const GuestRequest& request) const;
-  // Sends as many fragments as the windows and the rate limits allow.
-  void dispatch_requests() override;
+  void admit_reads(ClientSession& session);
   bool dispatch_write();
   // Returns whether the rate limits admit a fragment. Otherwise rate_timer_ runs.
   bool check_rate_limits(TimePoint now);
@@ -91,6 +112,9 @@ class VolumeClient final : private RequestWindow::Handler {
 
   // Returns the age of the oldest guest request, without its wait for the rate limits.
   Duration get_waiting_time(TimePoint now);
+  // Calls `function` with the read window and with both windows of each client.
+  template <typename Function>
+  void for_each_window(Function function);
   bool has_unanswered_message();
   void report_stall(TimePoint now);
   [[nodiscard]] bool has_slow_member() const;
@@ -107,9 +131,9 @@ class VolumeClient final : private RequestWindow::Handler {
   bool is_busy_ = false;
 
   std::vector<VolumeAttachment*> attachments_;  // Without those that have disconnected cleanly.
-  std::uint32_t writer_generation_ = 0;         // Of the session that has last written.
-  std::pair<Epoch, LogIndex> commit_position_;
+  CommitPosition commit_position_;
   bool is_attached_ = false;
+  bool expects_client_ = false;
   TimePoint detach_time_;
 
   GuestRequestList waiting_reads_;  // The first guest request may have fragments in the window.
@@ -119,7 +143,7 @@ class VolumeClient final : private RequestWindow::Handler {
   ReadWindow read_window_;
   ClientTable clients_;
 
-  std::vector<std::weak_ptr<ConfigClient::LookupCallback>> probe_callbacks_;  // For the next probe.
+  std::vector<std::weak_ptr<Callback>> probe_callbacks_;  // For the next probe.
   bool is_probing_ = false;
   TimePoint next_flag_query_time_ = TimePoint::min();
 

@@ -23,7 +23,7 @@ auto get_operations(const std::vector<Write>& writes) {
 }
 
 TEST_F(VolumeClientTest, SplitsAWriteIntoPartialAndWholeBlocks) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   attachment->write(3584, make_data(512 + (65 * kBlockSize) + 1024), record_result());
 
   auto writes = take_writes();
@@ -41,7 +41,7 @@ TEST_F(VolumeClientTest, SplitsAWriteIntoPartialAndWholeBlocks) {
 }
 
 TEST_F(VolumeClientTest, ZeroesPartialBlocksWithWrites) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   attachment->zero(512, 1000 * kBlockSize, record_result());
 
   const auto writes = take_writes();
@@ -54,7 +54,7 @@ TEST_F(VolumeClientTest, ZeroesPartialBlocksWithWrites) {
 }
 
 TEST_F(VolumeClientTest, RefusesInvalidRangesWithoutSendingThem) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   attachment->read(100, 512, record_result());
   attachment->read(0, 0, record_result());
   attachment->zero(kGiB - 512, 1024, record_result());
@@ -68,38 +68,17 @@ TEST_F(VolumeClientTest, RefusesInvalidRangesWithoutSendingThem) {
   EXPECT_THAT(take_writes(), IsEmpty());
 }
 
-TEST_F(VolumeClientTest, HoldsWritesButNotReadsUntilTheSessionIsOpen) {
-  const auto attachment = attach_volume();
-  write_blocks(*attachment, 1);
-  attachment->read(0, 512, record_result());
-  EXPECT_THAT(take_reads(), SizeIs(1));
-
-  const SentWrite first = take_write();
-  EXPECT_EQ(first.operation, Operation::kOpenSession);
-  reply_to(first, ReplyStatus::kSessionMismatch, 5);
-  const SentWrite second = take_write();
-  EXPECT_EQ(second.session_version, 5);
-  reply_to(first);
-  EXPECT_THAT(take_writes(), IsEmpty());
-
-  reply_to(second, ReplyStatus::kOk, 6);
-  run_for(1ms);  // The generation is saved.
-  const SentWrite write = take_write();
-  EXPECT_EQ(write.session_token, second.session_token);
-  EXPECT_EQ(write.request_number, 1);
-}
-
 TEST_F(VolumeClientTest, ReadOnlyVolumeRefusesWrites) {
   record_.mutable_spec()->set_is_read_only(true);
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   write_blocks(*attachment, 1);
   run_for(1ms);
   EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kReadOnly));
   EXPECT_THAT(take_writes(), IsEmpty());
 }
 
-TEST_F(VolumeClientTest, ClosesTheSessionAfterTheLastAttachmentHasDrained) {
-  const auto first = attach_with_session();
+TEST_F(VolumeClientTest, ReleasesTheVolumeAfterTheLastAttachmentHasDrained) {
+  const auto first = attach_as_owner();
   const auto second = attach_volume();
   int closed_count = 0;
   write_blocks(*second, 1);
@@ -108,23 +87,19 @@ TEST_F(VolumeClientTest, ClosesTheSessionAfterTheLastAttachmentHasDrained) {
   second->close([&] { ++closed_count; });
   run_for(1ms);
   EXPECT_EQ(closed_count, 1);
-  EXPECT_THAT(take_writes(), IsEmpty());
+  EXPECT_THAT(take_ownership_requests(), IsEmpty());
 
   reply_to(write);
   run_for(1ms);
   EXPECT_EQ(closed_count, 2);
-  const SentWrite close = take_write();
-  EXPECT_EQ(close.operation, Operation::kCloseSession);
+  reply_to(take_ownership_request(OwnershipRequest::RELEASE));
 
-  reply_to(close);
-  const auto third = attach_volume();
-  const SentWrite open = take_write();
-  EXPECT_EQ(open.operation, Operation::kOpenSession);
-  EXPECT_EQ(get_session_claim(open).generation, 0);
+  const auto third = start_attachment();
+  take_ownership_request(OwnershipRequest::OPEN);
 }
 
 TEST_F(VolumeClientTest, AbruptCloseKeepsTheSessionAndDrainsItsWritesFirst) {
-  auto attachment = attach_with_session();
+  auto attachment = attach_as_owner();
   write_blocks(*attachment, kRequestWindow + 10);
   const auto abandoned = take_writes();
   EXPECT_THAT(abandoned, SizeIs(kRequestWindow));
@@ -143,7 +118,7 @@ TEST_F(VolumeClientTest, AbruptCloseKeepsTheSessionAndDrainsItsWritesFirst) {
 }
 
 TEST_F(VolumeClientTest, FirstWriteOfAnAttachmentFollowsTheWritesOfOpenOnes) {
-  const auto first = attach_with_session();
+  const auto first = attach_as_owner();
   write_blocks(*first, 1);
   const SentWrite earlier_write = take_write();
   const auto second = attach_volume();
@@ -154,7 +129,7 @@ TEST_F(VolumeClientTest, FirstWriteOfAnAttachmentFollowsTheWritesOfOpenOnes) {
 }
 
 TEST_F(VolumeClientTest, RejectedWriteIsNotTheFirstOfItsAttachment) {
-  const auto first = attach_with_session();
+  const auto first = attach_as_owner();
   write_blocks(*first, 1);
   take_write();
   const auto second = attach_volume();
@@ -164,7 +139,7 @@ TEST_F(VolumeClientTest, RejectedWriteIsNotTheFirstOfItsAttachment) {
 }
 
 TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   write_blocks(*attachment, kRequestWindow + 1);
   const auto writes = take_writes();
   for (const SentWrite& write : std::span(writes).subspan(1)) {
@@ -176,7 +151,7 @@ TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
 }
 
 TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileServersReportContention) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   attachment->write(0, make_data(16 * kMiB), record_result());
   const std::vector<SentWrite> first_writes = take_writes();
   EXPECT_THAT(first_writes, SizeIs(16));
@@ -196,13 +171,13 @@ TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileServersReportContention) {
 }
 
 TEST_F(VolumeClientTest, AllocationQueryPassesItsRangeLimitToTheServer) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   attachment->query_allocation(0, kMiB, 1, record_result());
   EXPECT_EQ(take_read().max_interval_count, 1);
 }
 
 TEST_F(VolumeClientTest, CompletionMayDestroyTheAttachment) {
-  auto attachment = attach_with_session();
+  auto attachment = attach_as_owner();
   attachment->zero(0, kBlockSize, [&](const IoResult&) { attachment.reset(); });
   write_blocks(*attachment, 1);
   for (const SentWrite& write : take_writes()) {
@@ -213,7 +188,7 @@ TEST_F(VolumeClientTest, CompletionMayDestroyTheAttachment) {
 }
 
 TEST_F(VolumeClientTest, DeletionFailsSentAndWaitingRequests) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   attachment->write(0, make_data(16 * kMiB), record_result());
   write_blocks(*attachment, 1);
   attachment->read(0, 512, record_result());
@@ -222,11 +197,11 @@ TEST_F(VolumeClientTest, DeletionFailsSentAndWaitingRequests) {
   push_record();
   run_for(1ms);
   EXPECT_EQ(get_statuses(), std::vector(3, IoStatus::kDeleted));
-  EXPECT_EQ(gateway_.attach_volume(kVolume, make_identity("other")), nullptr);
+  EXPECT_EQ(gateway_->attach_volume(kVolume, make_identity("other")), nullptr);
 }
 
 TEST_F(VolumeClientTest, NewEpochWithAnOutdatedSpecDoesNotShrinkTheVolume) {
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   record_.mutable_spec()->set_size_bytes(2 * kGiB);
   push_record();
   record_.mutable_spec()->set_size_bytes(kGiB);
@@ -242,7 +217,7 @@ TEST_F(VolumeClientTest, NewEpochWithAnOutdatedSpecDoesNotShrinkTheVolume) {
 TEST_F(VolumeClientTest, IopsLimitAllowsABurstAndThenItsRate) {
   record_.mutable_spec()->set_iops_limit(10);
   record_.mutable_spec()->set_burst_seconds(2);
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   write_blocks(*attachment, 100);
   std::size_t write_count = 0;
   for (int step = 0; step < 300; ++step) {
@@ -258,7 +233,7 @@ TEST_F(VolumeClientTest, IopsLimitAllowsABurstAndThenItsRate) {
 
 TEST_F(VolumeClientTest, LookupInAnOutageDoesNotWaitForTheRateLimits) {
   record_.mutable_spec()->set_iops_limit(1);
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   for (int index = 0; index < 100; ++index) {
     attachment->read(0, kBlockSize, record_result());
   }
@@ -266,6 +241,7 @@ TEST_F(VolumeClientTest, LookupInAnOutageDoesNotWaitForTheRateLimits) {
     reply_to(read, ReplyStatus::kOk);
   }
   silent_replicas_ = {kFirstReplica, kSecondReplica};
+  answers_lookup_probes_ = false;
   identity_ = make_identity("backup");
   Timer reply_timer(world_.get_loop());
   reply_timer.start(300ms, [this] {
@@ -300,6 +276,7 @@ TEST_F(VolumeClientTest, RefusedWritesLeaveTheRateLimitToReads) {
   for (int index = 0; index < 100; ++index) {
     attachment->read(0, kBlockSize, [&](const IoResult&) { ++read_count; });
   }
+  grant_requests();
   for (int step = 0; step < 500; ++step) {
     write_blocks(*attachment, 1);
     run_for(10ms);
@@ -312,7 +289,7 @@ TEST_F(VolumeClientTest, RefusedWritesLeaveTheRateLimitToReads) {
 
 TEST_F(VolumeClientTest, ReadsAndWritesShareTheBandwidthLimit) {
   record_.mutable_spec()->set_bandwidth_limit(100 * kBlockSize);
-  const auto attachment = attach_with_session();
+  const auto attachment = attach_as_owner();
   write_blocks(*attachment, 100);
   for (int index = 0; index < 100; ++index) {
     attachment->read(0, kBlockSize, record_result());

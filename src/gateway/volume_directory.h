@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "gateway/attachment.h"
-#include "gateway/client_record.pb.h"
+#include "gateway/client_identity.h"
 #include "wire/volume.pb.h"
 
 namespace catena {
@@ -22,12 +22,15 @@ class VolumeDirectory {
 
   virtual ~VolumeDirectory() = default;
 
-  // Returns the volume as `client` must see it. A client that is attached to a volume of that name
-  // gets this volume, even after its deletion. Fails with kNotFound, with kFailedPrecondition if
-  // the client must use the pinned name, or with kUnavailable if neither a config replica nor the
-  // chain of a cached volume answers within a few seconds.
+  // Returns the volume as `client` must see it, with the size that its chain has confirmed. A
+  // client that is attached to a volume of that name gets this volume, even after its deletion.
+  // Fails with kNotFound, with kFailedPrecondition if the client must use the pinned name, or with
+  // kUnavailable if the config service is needed and does not answer, or the chain does not.
   virtual void find_volume(const std::string& name, const proto::ClientIdentity& client,
                            LookupCallback callback) = 0;
+  // Returns whether the plain name could lead a new `client` to another volume than it expects.
+  [[nodiscard]] virtual bool needs_pinned_name(const proto::VolumeSpec& spec,
+                                               const proto::ClientIdentity& client) const = 0;
   // An empty `tenant` lists the volumes of all tenants. Fails with kUnavailable.
   virtual void list_volumes(const std::string& tenant, ListCallback callback) = 0;
   // Attaches a volume that find_volume has returned. Inside that callback it always succeeds; later

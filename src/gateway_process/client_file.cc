@@ -1,10 +1,13 @@
 #include "gateway_process/client_file.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <ranges>
 
 #include "base/assign_or_return.h"
+#include "base/block.h"
 #include "base/file.h"
 #include "gateway_process/peer_process.h"
 
@@ -12,21 +15,31 @@ namespace catena {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+// The file is replaced when it exceeds twice its compacted size and this.
+constexpr std::size_t kMinCompactionSize = 256 * kKiB;
 
-std::pair<std::uint64_t, std::uint32_t> get_key(const proto::ClientRecord& record) {
-  return {record.volume().id(), record.id()};
-}
-
-std::string encode_record(const proto::ClientRecord& record) {
-  proto::ClientRecords records;
-  *records.add_records() = record;
-  return records.SerializeAsString();
-}
-
-std::string encode_volume(const proto::Volume& volume) {
-  proto::ClientRecords records;
-  (*records.mutable_volumes())[volume.spec().id()] = volume;
-  return records.SerializeAsString();
+Result<ClientLog> load_log(const std::filesystem::path& path) {
+  const ClientLog::Clocks clocks{get_boot_id(), get_boot_time(),
+                                 to_seconds(std::chrono::system_clock::now().time_since_epoch())};
+  std::ifstream file(path, std::ios::binary);
+  if (!file && errno == ENOENT) {
+    ClientLog log = ClientLog::create(clocks);
+    CATENA_RETURN_IF_ERROR(write_file_durably(path, log.encode(), kSecretFileMode));
+    return log;
+  }
+  std::error_code error;
+  const std::uintmax_t size = file_size(path, error);
+  std::string bytes(error ? 0 : size, '\0');
+  if (error || !file.read(bytes.data(), std::ssize(bytes))) {
+    return make_file_error("read", path, error ? error.value() : errno);
+  }
+  Result<ClientLog> log = ClientLog::decode(bytes, clocks);
+  if (!log) {
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' is {}: delete it to start without the gateway's record of clients",
+                      path.string(), log.error().message);
+  }
+  return log;
 }
 
 }  // namespace
@@ -38,66 +51,56 @@ class ClientFile::Store final : public ClientStore {
 
   std::vector<proto::ClientRecord> load_records() override {
     std::vector<proto::ClientRecord> records;
-    std::ranges::copy_if(file_.initial_records_.records(), std::back_inserter(records),
+    std::ranges::copy_if(std::views::values(file_.initial_log_.records),
+                         std::back_inserter(records),
                          [this](const auto& record) { return is_local_(record.volume().name()); });
     return records;
   }
 
-  [[nodiscard]] double get_start_time() const override {
-    return file_.initial_records_.start_time();
-  }
+  [[nodiscard]] double get_start_time() const override { return file_.start_time_; }
 
-  [[nodiscard]] bool has_lost_records() const override {
-    return file_.initial_records_.has_lost_records();
+  void handle_first_volume_age(Duration age) override {
+    if (get_start_time() != 0 && get_start_time() < get_boot_time() - to_seconds(age)) {
+      file_.start_time_ = 0;
+      proto::ClientRecords entry;
+      entry.mutable_coverage()->set_boot_id(get_boot_id());
+      file_.add_entry(std::move(entry));
+    }
   }
 
   void save_record(const proto::ClientRecord& record, Callback callback) override {
-    Callback completion = [&loop = loop_, callback = std::move(callback)]() mutable {
+    proto::ClientRecords entry;
+    *entry.add_records() = record;
+    file_.add_entry(std::move(entry), [&loop = loop_, callback = std::move(callback)]() mutable {
       loop.post(std::move(callback));
-    };
-    file_.background_.get().post([&file = file_, key = get_key(record),
-                                  bytes = encode_record(record),
-                                  completion = std::move(completion)]() mutable {
-      file.encoded_records_[key] = std::move(bytes);
-      file.callbacks_.push_back(std::move(completion));
-      file.schedule_write();
     });
   }
 
   void erase_record(const proto::ClientRecord& record) override {
-    file_.background_.get().post([&file = file_, key = get_key(record)] {
-      file.encoded_records_.erase(key);
-      if (const auto next = file.encoded_records_.lower_bound({key.first, 0});
-          next == file.encoded_records_.end() || next->first.first != key.first) {
-        file.encoded_volumes_.erase(key.first);
-      }
-      file.schedule_write();
-    });
+    proto::ClientRecords entry;
+    proto::ClientRecord& key = *entry.add_erased_records();
+    key.mutable_volume()->set_id(record.volume().id());
+    key.set_id(record.id());
+    file_.add_entry(std::move(entry));
   }
 
   std::optional<proto::Volume> load_volume(VolumeId volume) override {
-    const auto& volumes = file_.initial_records_.volumes();
+    const auto& volumes = file_.initial_log_.volumes;
     return volumes.contains(volume) ? std::optional(volumes.at(volume)) : std::nullopt;
   }
 
   void save_volume(const proto::Volume& volume) override {
-    file_.background_.get().post(
-        [&file = file_, id = volume.spec().id(), bytes = encode_volume(volume)] {
-          if (std::exchange(file.encoded_volumes_[id], bytes) != bytes) {
-            file.schedule_write();
-          }
-        });
+    proto::ClientRecords entry;
+    (*entry.mutable_volumes())[volume.spec().id()] = volume;
+    file_.add_entry(std::move(entry));
   }
 
-  Format load_zone_format() override { return to_format(file_.initial_records_.zone_format()); }
+  Format load_zone_format() override { return to_format(file_.initial_log_.zone_format); }
 
   void save_zone_format(Format format) override {
-    file_.background_.get().post([&file = file_, format] {
-      if (format > file.zone_format_) {
-        file.zone_format_ = format;
-        file.schedule_write();
-      }
-    });
+    proto::ClientRecords entry;
+    entry.set_zone_format(to_number(format));
+    file_.add_entry(std::move(entry));
   }
 
   bool is_process_running(const std::string& process) override {
@@ -111,48 +114,16 @@ class ClientFile::Store final : public ClientStore {
 };
 
 Result<std::unique_ptr<ClientFile>> ClientFile::open(const std::filesystem::path& path) {
-  proto::ClientRecords records;
-  std::ifstream file(path, std::ios::binary);
-  if (!file && errno != ENOENT) {
-    return make_file_error("read", path);
-  }
-  if (file && !records.ParseFromIstream(&file)) {
-    return make_error(ErrorCode::kCorruption,
-                      "'{}' is damaged: delete it to start without the gateway's record of clients",
-                      path.string());
-  }
-  // It tells a deleted file from that of a new gateway.
-  const std::filesystem::path marker_path = path.string() + ".created";
-  std::error_code error;
-  const bool has_marker = exists(marker_path, error);
-  if (records.start_time() == 0) {
-    records.set_has_lost_records(has_marker);
-    records.set_start_time(to_seconds(std::chrono::system_clock::now().time_since_epoch()));
-    CATENA_RETURN_IF_ERROR(write_file_durably(path, records.SerializeAsString(), kSecretFileMode));
-  }
-  // A gateway whose disk is full must still start.
-  if (const Status status =
-          has_marker ? Status() : write_file_durably(marker_path, "", kSecretFileMode);
-      !status) {
-    spdlog::warn("a loss of the record of clients would go unnoticed: {}", status.error().message);
-  }
+  CATENA_ASSIGN_OR_RETURN(ClientLog log, load_log(path));
   CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
-  return std::make_unique<ClientFile>(path, std::move(records), std::move(loop));
+  return std::make_unique<ClientFile>(path, std::move(log), std::move(loop));
 }
 
-ClientFile::ClientFile(std::filesystem::path path, proto::ClientRecords records,
-                       std::unique_ptr<UringLoop> loop)
-    : path_(std::move(path)), initial_records_(std::move(records)), background_(std::move(loop)) {
-  for (const proto::ClientRecord& record : initial_records_.records()) {
-    encoded_records_[get_key(record)] = encode_record(record);
-  }
-  for (const auto& entry : initial_records_.volumes()) {
-    encoded_volumes_[entry.first] = encode_volume(entry.second);
-  }
-}
+ClientFile::ClientFile(std::filesystem::path path, ClientLog log, std::unique_ptr<UringLoop> loop)
+    : path_(std::move(path)), initial_log_(std::move(log)), background_(std::move(loop)) {}
 
 ClientFile::~ClientFile() {
-  background_.get().post([this] { write_records(); });
+  background_.get().post([this] { write_entries(); });
 }
 
 std::unique_ptr<ClientStore> ClientFile::create_store(
@@ -160,39 +131,62 @@ std::unique_ptr<ClientStore> ClientFile::create_store(
   return std::make_unique<Store>(*this, loop, std::move(is_local));
 }
 
-void ClientFile::schedule_write() {
-  if (!std::exchange(is_write_scheduled_, true)) {
-    background_.get().defer([this] { write_records(); });
-  }
+void ClientFile::add_entry(proto::ClientRecords entry, Callback callback) {
+  background_.get().post(
+      [this, entry = std::move(entry), callback = std::move(callback)]() mutable {
+        if (unwritten_entries_.empty()) {
+          background_.get().defer([this] { write_entries(); });
+        }
+        log_.apply_entry(entry);
+        if (!has_failed_) {  // Otherwise the file is replaced.
+          unwritten_entries_ += ClientLog::encode_entry(entry);
+        }
+        if (callback) {
+          callbacks_.push_back(std::move(callback));
+        }
+      });
 }
 
-void ClientFile::write_records() {
-  if (!is_write_scheduled_) {
+void ClientFile::write_entries() {
+  if (unwritten_entries_.empty()) {
     return;
   }
-  proto::ClientRecords header;
-  header.set_start_time(initial_records_.start_time());
-  header.set_has_lost_records(initial_records_.has_lost_records());
-  header.set_zone_format(to_number(zone_format_));
-  std::string content = header.SerializeAsString();
-  for (const auto& [key, bytes] : encoded_records_) {
-    content += bytes;
-  }
-  for (const auto& [volume, bytes] : encoded_volumes_) {
-    content += bytes;
-  }
-  if (const Status status = write_file_durably(path_, content, kSecretFileMode); !status) {
+  const bool is_compaction_due = size_ > std::max(2 * compacted_size_, kMinCompactionSize);
+  if (const Status status =
+          !file_.is_valid() || is_compaction_due ? replace_file() : append_entries();
+      !status) {
     if (!std::exchange(has_failed_, true)) {
       spdlog::error("the requests of new clients wait: {}", status.error().message);
     }
-    background_.get().start_timer(kRetryDelay, [this] { write_records(); });
+    file_ = {};
+    background_.get().start_timer(kRetryDelay, [this] { write_entries(); });
     return;
   }
   has_failed_ = false;
-  is_write_scheduled_ = false;
+  unwritten_entries_.clear();
   for (Callback& callback : std::exchange(callbacks_, {})) {
     callback();
   }
+}
+
+Status ClientFile::append_entries() {
+  // A short write sets no error number.
+  errno = ENOSPC;
+  if (::write(file_.get(), unwritten_entries_.data(), unwritten_entries_.size()) !=
+          std::ssize(unwritten_entries_) ||
+      ::fdatasync(file_.get()) != 0) {
+    return make_file_error("append to", path_);
+  }
+  size_ += unwritten_entries_.size();
+  return {};
+}
+
+Status ClientFile::replace_file() {
+  const std::string content = log_.encode();
+  CATENA_RETURN_IF_ERROR(write_file_durably(path_, content, kSecretFileMode));
+  file_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  size_ = compacted_size_ = content.size();
+  return {};
 }
 
 }  // namespace catena

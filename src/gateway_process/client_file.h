@@ -1,24 +1,26 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
-#include <map>
 #include <memory>
 #include <vector>
 
 #include "gateway/client_store.h"
 #include "gateway_process/background_loop.h"
+#include "gateway_process/client_log.h"
+#include "io/file_descriptor.h"
 
 namespace catena {
 
-// The ClientRecords of all shards in one file, which a background thread replaces after changes.
-// Changes that arrive during one write share the next.
+// The ClientRecords of all shards in one file. A background thread appends the changes, and
+// replaces the file once most of it is outdated. Changes that arrive during one write share the
+// next.
 class ClientFile {
  public:
   static Result<std::unique_ptr<ClientFile>> open(const std::filesystem::path& path);
 
-  ClientFile(std::filesystem::path path, proto::ClientRecords records,
-             std::unique_ptr<UringLoop> loop);
+  ClientFile(std::filesystem::path path, ClientLog log, std::unique_ptr<UringLoop> loop);
   ClientFile(const ClientFile&) = delete;
   ClientFile& operator=(const ClientFile&) = delete;
   // Writes the remaining changes. The loops of the stores must still exist.
@@ -31,20 +33,24 @@ class ClientFile {
 
  private:
   class Store;
-  using Key = std::pair<std::uint64_t, std::uint32_t>;  // The volume and the client.
+
+  // Thread-safe. `callback`, if set, runs on the background thread once `entry` is durable.
+  void add_entry(proto::ClientRecords entry, Callback callback = nullptr);
 
   // These run on the background thread.
-  void schedule_write();
-  void write_records();
+  void write_entries();
+  Status append_entries();
+  Status replace_file();
 
   std::filesystem::path path_;
-  const proto::ClientRecords initial_records_;
-  // Each is a ClientRecords message with one record, so that their concatenation has them all.
-  std::map<Key, std::string> encoded_records_;
-  std::map<VolumeId, std::string> encoded_volumes_;
-  Format zone_format_ = to_format(initial_records_.zone_format());
+  const ClientLog initial_log_;
+  std::atomic<double> start_time_ = initial_log_.coverage.start_time();
+  ClientLog log_ = initial_log_;
+  std::string unwritten_entries_;
+  FileDescriptor file_;  // Open only while the file is known to end with a complete entry.
+  std::size_t size_ = 0;
+  std::size_t compacted_size_ = 0;
   std::vector<Callback> callbacks_;
-  bool is_write_scheduled_ = false;
   bool has_failed_ = false;
   BackgroundLoop background_;
 };

@@ -56,6 +56,9 @@ void write_gateway_metrics(MetricsWriter& writer, const GatewayStatistics& gatew
                      static_cast<double>(server.stalled_connection_count));
   writer.add_gauge("gateway_attached_volumes", "Volumes that have an NBD client.",
                    static_cast<double>(gateway.attached_volume_count));
+  writer.add_gauge("gateway_held_clients",
+                   "Clients whose writes wait because another client owns the volume.",
+                   static_cast<double>(gateway.held_client_count));
   writer.add_gauge("gateway_stalled_volumes", "Volumes whose I/O waits for their chain.",
                    static_cast<double>(gateway.stalled_volume_count));
   writer.add_counter("gateway_resent_messages_total",

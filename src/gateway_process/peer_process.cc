@@ -1,5 +1,6 @@
 #include "gateway_process/peer_process.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <unistd.h>
@@ -10,7 +11,6 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
-#include "gateway_process/hidden_process.h"
 #include "io/socket.h"
 #include "io/socket_diagnostics.h"
 
@@ -51,52 +51,17 @@ Result<ProcessStatus> read_process_status(pid_t id) {
       !absl::SimpleAtoi(fields[25], &status.stack_address)) {
     return make_error(ErrorCode::kNotFound, "process {} has exited", id);
   }
-  status.command = text->substr(begin, end - begin);
+  status.command = text->substr(begin + 1, end - begin - 1);
   return status;
-}
-
-const std::string& get_boot_id() {
-  static const std::string boot_id =
-      read_file("/proc/sys/kernel/random/boot_id").value_or("").substr(0, 13);
-  return boot_id;
-}
-
-std::uint64_t get_gateway_start_time() {
-  static const std::uint64_t start_time =
-      read_process_status(::getpid()).value_or(ProcessStatus{}).start_time;
-  return start_time;
 }
 
 std::string format_process(const ProcessStatus& status) {
   return fmt::format("{} {} {}", status.id, status.start_time, get_boot_id());
 }
 
-// Returns Unix time in seconds. It rounds up, because the kernel has rounded down to a tick.
-double get_start_time(const ProcessStatus& status) {
-  timespec uptime{};
-  ::clock_gettime(CLOCK_BOOTTIME, &uptime);
-  const double boot_time =
-      to_seconds(std::chrono::system_clock::now().time_since_epoch() -
-                 std::chrono::seconds(uptime.tv_sec) - Duration(uptime.tv_nsec));
-  return boot_time +
-         (static_cast<double>(status.start_time + 1) / static_cast<double>(::sysconf(_SC_CLK_TCK)));
-}
-
-proto::ClientIdentity make_anonymous_identity(std::string name) {
+proto::ClientIdentity make_unidentified_client(std::string description) {
   proto::ClientIdentity identity;
-  identity.set_program(std::move(name));
-  identity.set_may_predate_gateway(true);
-  return identity;
-}
-
-Result<proto::ClientIdentity> make_hidden_identity(const FileDescriptor& socket, uid_t user) {
-  proto::ClientIdentity identity = make_anonymous_identity(fmt::format("user {}", user));
-  CATENA_ASSIGN_OR_RETURN(const auto process, identify_hidden_process(socket, get_boot_id()));
-  if (process) {
-    identity.set_anonymous_program(identity.program());
-    identity.set_program(*process);
-    identity.set_process(*process);
-  }
+  identity.set_description(std::move(description));
   return identity;
 }
 
@@ -109,11 +74,10 @@ Result<std::optional<ProcessStatus>> find_process(pid_t id) {
   return status;
 }
 
-Result<proto::ClientIdentity> make_local_identity(const FileDescriptor& socket, pid_t id,
-                                                  uid_t user) {
+Result<proto::ClientIdentity> make_local_identity(pid_t id, uid_t user) {
   CATENA_ASSIGN_OR_RETURN(const auto process, find_process(id));
   if (!process) {
-    return make_hidden_identity(socket, user);
+    return make_unidentified_client(fmt::format("a process of user {}", user));
   }
   // The jobs of fio, for example, are forked processes that write one volume together.
   ProcessStatus program = *process;
@@ -129,8 +93,11 @@ Result<proto::ClientIdentity> make_local_identity(const FileDescriptor& socket, 
   proto::ClientIdentity identity;
   identity.set_program(format_process(program));
   identity.set_process(format_process(*process));
-  identity.set_start_time(get_start_time(program));
-  identity.set_may_predate_gateway(process->start_time <= get_gateway_start_time());
+  identity.set_process_id(program.id);
+  identity.set_start_time(static_cast<double>(program.start_time) /
+                          static_cast<double>(::sysconf(_SC_CLK_TCK)));
+  identity.set_description(
+      fmt::format("{} (pid {})", absl::CHexEscape(program.command), program.id));
   return identity;
 }
 
@@ -173,10 +140,19 @@ Result<std::vector<pid_t>> list_processes() {
 
 }  // namespace
 
+const std::string& get_boot_id() {
+  static const std::string boot_id =
+      read_file("/proc/sys/kernel/random/boot_id").value_or("").substr(0, 13);
+  return boot_id;
+}
+
+double get_boot_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
 bool is_process_running(const std::string& process) {
-  if (is_hidden_process(process)) {
-    return is_hidden_process_running(process, get_boot_id());
-  }
   const Result<ProcessStatus> status =
       read_process_status(static_cast<pid_t>(std::strtol(process.c_str(), nullptr, 10)));
   // Another error, such as a lack of file descriptors, proves no exit.
@@ -185,14 +161,11 @@ bool is_process_running(const std::string& process) {
 
 proto::ClientIdentity identify_remote_peer(const FileDescriptor& socket) {
   const Result<SocketAddress> peer = SocketAddress::get_peer(socket);
-  return make_anonymous_identity(peer ? peer->replace_port(0).to_string() : "");
+  return make_unidentified_client(peer ? peer->to_string() : "a closed connection");
 }
 
-// Both values are read once, which must not coincide with a lack of file descriptors.
-LocalPeerFinder::LocalPeerFinder() {
-  get_boot_id();
-  get_gateway_start_time();
-}
+// The boot id is read once, which must not coincide with a lack of file descriptors.
+LocalPeerFinder::LocalPeerFinder() { get_boot_id(); }
 
 Result<proto::ClientIdentity> LocalPeerFinder::identify_peer(const FileDescriptor& socket) {
   CATENA_ASSIGN_OR_RETURN(const SocketAddress local, SocketAddress::get_local(socket));
@@ -202,14 +175,14 @@ Result<proto::ClientIdentity> LocalPeerFinder::identify_peer(const FileDescripto
     if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
       return make_system_error("cannot read the credentials of the peer");
     }
-    return make_local_identity(socket, peer.pid, peer.uid);
+    return make_local_identity(peer.pid, peer.uid);
   }
   CATENA_ASSIGN_OR_RETURN(const auto peer_socket, query_peer_socket(socket));
   if (!peer_socket || peer_socket->inode == 0) {
     return identify_remote_peer(socket);
   }
   CATENA_ASSIGN_OR_RETURN(const pid_t owner, find_socket_owner(peer_socket->inode));
-  return make_local_identity(socket, owner, peer_socket->user);
+  return make_local_identity(owner, peer_socket->user);
 }
 
 Result<pid_t> LocalPeerFinder::find_socket_owner(ino_t inode) {

@@ -13,19 +13,24 @@
 // These functions read /proc and block.
 namespace catena {
 
+// Returns a prefix of the kernel's boot id.
+const std::string& get_boot_id();
+// Returns the seconds since the boot, on the clock of ClientIdentity::start_time.
+double get_boot_time();
+
 // Takes ClientIdentity::program or ClientIdentity::process.
 bool is_process_running(const std::string& process);
 
-// Returns an anonymous identity that names the peer's IP address.
+// Returns an unidentified client that is described by its IP address.
 proto::ClientIdentity identify_remote_peer(const FileDescriptor& socket);
 
 class LocalPeerFinder {
  public:
   LocalPeerFinder();
 
-  // `socket` is a Unix socket or a loopback TCP connection. The identity is anonymous if the kernel
-  // does not reveal the peer's process, as for TCP of another user. Fails if the gateway lacks the
-  // resources to find out, because the same client may be known by its process.
+  // `socket` is a Unix socket or a loopback TCP connection. The client is unidentified if the
+  // kernel does not reveal the peer's process, as for TCP of another user. Fails if the gateway
+  // lacks the resources to find out, because the same client may be known by its process.
   Result<proto::ClientIdentity> identify_peer(const FileDescriptor& socket);
 
  private:

@@ -15,7 +15,7 @@
 #include "io/socket.h"
 #include "io/socket_diagnostics.h"
 #include "metrics/metrics_server.h"
-#include "nbd/liveness_probe.h"
+#include "nbd/keepalive.h"
 #include "settings/data_directory.h"
 #include "settings/socket_link.h"
 
@@ -23,9 +23,6 @@ namespace catena {
 namespace {
 
 constexpr Duration kRefusalLogInterval = 10s;
-constexpr Duration kListenerPollInterval = 100ms;
-// A longer time between two polls of a listener means that the gateway did not run.
-constexpr Duration kMaxListenerPollGap = 1s;
 
 struct Endpoint {
   SocketAddress address;
@@ -51,16 +48,6 @@ Result<SocketAddress> resolve_tls_address(const std::string& host_and_port) {
     return SocketAddress::parse_tcp(fmt::format("0.0.0.0:{}", address.get_port()));
   }
   return address;
-}
-
-// A client sends nothing before the greeting, so its last TCP packet ended the handshake.
-Duration get_max_connection_age(const FileDescriptor& socket,
-                                const proto::ClientIdentity& identity) {
-  if (const auto address = SocketAddress::get_local(socket); address && !address->is_unix()) {
-    return nbd::measure_peer_silence(socket);
-  }
-  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch() -
-                                              std::chrono::duration<double>(identity.start_time()));
 }
 
 Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
@@ -117,13 +104,10 @@ class GatewayProcess {
   }
 
   Status add_listener(const Endpoint& endpoint) {
-    const std::size_t index = listeners_.size();
     CATENA_ASSIGN_OR_RETURN(listeners_.emplace_back(),
                             Listener::create(*shards_.front()->loop, endpoint.address,
-                                             [this, endpoint, index](FileDescriptor socket) {
-                                               assign_connection(
-                                                   std::move(socket), endpoint,
-                                                   estimate_connect_time(*listeners_[index]));
+                                             [this, endpoint](FileDescriptor socket) {
+                                               assign_connection(std::move(socket), endpoint);
                                              }));
     const std::string path = endpoint.address.to_string();
     if (endpoint.requires_tls && endpoint.address.is_unix() && ::chmod(path.c_str(), 0666) != 0) {
@@ -154,7 +138,6 @@ class GatewayProcess {
         }
       });
     }
-    poll_listeners();
     std::latch stopped(std::ssize(shards_));
     std::vector<std::jthread> threads;
     for (const auto& shard : std::span(shards_).subspan(1)) {
@@ -164,36 +147,12 @@ class GatewayProcess {
   }
 
  private:
-  void poll_listeners() {
-    for (const auto& listener : listeners_) {
-      listener->poll_queue();
-    }
-    shards_.front()->loop->start_timer(kListenerPollInterval, [this] { poll_listeners(); });
-  }
-
-  // A client that has waited in the queue of a paused gateway must not outrank one that has started
-  // elsewhere meanwhile. The results increase, because they also order restored sessions.
-  TimePoint estimate_connect_time(const Listener& listener) {
-    const TimePoint now = shards_.front()->loop->get_time();
-    const TimePoint empty_time = listener.get_empty_time();
-    last_connect_time_ = std::max(last_connect_time_ + 1ns,
-                                  now - empty_time > kMaxListenerPollGap ? empty_time : now);
-    return last_connect_time_;
-  }
-
   // Negotiations, and their TLS handshakes, are spread over all shards.
-  void assign_connection(FileDescriptor socket, const Endpoint& endpoint, TimePoint connect_time) {
+  void assign_connection(FileDescriptor socket, const Endpoint& endpoint) {
     const bool requires_tls = endpoint.requires_tls;
     Shard& shard = *shards_[accepted_count_++ % shards_.size()];
-    const auto add_connection = [&shard, requires_tls, connect_time](
-                                    FileDescriptor client, proto::ClientIdentity identity) {
-      const TimePoint now = shard.loop->get_time();
-      Duration age = now - connect_time;
-      if (age > kMaxListenerPollGap) {
-        age = std::clamp(get_max_connection_age(client, identity), 0ns, age);
-      }
-      identity.set_accept_time_ns((now - age).time_since_epoch().count());
-      identity.set_has_waited(age > kMaxListenerPollGap);
+    const auto add_connection = [&shard, requires_tls](FileDescriptor client,
+                                                       proto::ClientIdentity identity) {
       shard.loop->post([&shard, requires_tls, client = std::move(client),
                         identity = std::move(identity)]() mutable {
         shard.server->add_connection(std::move(client), requires_tls, std::move(identity));
@@ -229,7 +188,6 @@ class GatewayProcess {
   std::unique_ptr<BackgroundLoop> identification_loop_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::size_t accepted_count_ = 0;
-  TimePoint last_connect_time_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/checksum.h"
+#include "base/host_name.h"
 #include "node/node_transport.h"
 #include "wire/export_name.h"
 
@@ -26,6 +27,7 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
       *shard->loop, *shard->transport, *shard->client_store,
       GatewayOptions{.node = make_node_id(Role::kGateway, get_number(config.id), index),
                      .shard_count = static_cast<std::uint32_t>(config.gateway.thread_count),
+                     .host = get_host_name(),
                      .config_replicas = get_config_nodes(config),
                      .credentials_callback =
                          [self = shard.get()](const auto& credentials) {

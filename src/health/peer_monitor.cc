@@ -254,7 +254,9 @@ void PeerMonitor::add_past_lag(Peer& peer, Duration now) const {
 void PeerMonitor::finish_probe(Peer& peer, Duration now) {
   const bool is_late = get_excess_wait(peer, now) > 0ns;
   if (!peer.is_connecting) {
-    const Duration round_trip = now - peer.probe_start.value_or(now);
+    // If the round trip exceeds the interval between resends, this answers an earlier probe.
+    const Duration round_trip =
+        std::max(now - peer.probe_start.value_or(now), peer.echo_round_trip);
     peer.round_trip +=
         (round_trip - peer.round_trip) / (peer.round_trip == 0ns ? 1 : kSmoothingFactor);
     update_reference(now);

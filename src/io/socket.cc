@@ -240,13 +240,11 @@ Listener::Listener(UringLoop& loop, FileDescriptor socket, const SocketAddress& 
       address_(address),
       callback_(std::move(callback)),
       retry_timer_(loop) {
-  loop.get_poller().add(socket_.get(), EPOLLIN, [this](std::uint32_t) { poll_queue(); });
-}
-
-void Listener::poll_queue() {
-  if (!retry_timer_.is_running()) {
-    accept_connections();
-  }
+  loop.get_poller().add(socket_.get(), EPOLLIN, [this](std::uint32_t) {
+    if (!retry_timer_.is_running()) {
+      accept_connections();
+    }
+  });
 }
 
 Listener::~Listener() {
@@ -257,14 +255,12 @@ Listener::~Listener() {
 }
 
 void Listener::accept_connections() {
-  const TimePoint start_time = loop_.get_time();
   Duration retry_delay = 0ns;
   for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
     FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (socket.is_valid()) {
       callback_(std::move(socket));
     } else if (errno == EAGAIN) {
-      empty_time_ = start_time;
       return;
     } else if (errno != ECONNABORTED) {
       retry_delay = kAcceptRetryDelay;  // The process is out of descriptors or memory.

@@ -83,10 +83,6 @@ class Listener {
   ~Listener();
 
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
-  // Accepts the queued connections, unless that has just failed.
-  void poll_queue();
-  // Returns when the queue was last seen empty. Every connection that is accepted next is newer.
-  [[nodiscard]] TimePoint get_empty_time() const { return empty_time_; }
 
  private:
   Listener(UringLoop& loop, FileDescriptor socket, const SocketAddress& address,
@@ -98,7 +94,6 @@ class Listener {
   FileDescriptor socket_;
   SocketAddress address_;
   AcceptCallback callback_;
-  TimePoint empty_time_ = loop_.get_time();
   Timer retry_timer_;
 };
 

@@ -8,7 +8,6 @@
 
 #include "base/probe.h"
 #include "io/socket.h"
-#include "nbd/cookie_base.h"
 
 namespace catena::nbd {
 namespace {
@@ -77,17 +76,19 @@ struct Failure {
   std::string_view cause;
 };
 
-Failure describe_failure(IoStatus status, Command command) {
+Failure describe_failure(const IoResult& result, Command command) {
   const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
-  switch (status) {
+  switch (result.status) {
     case IoStatus::kOutOfRange:
       return {is_write ? ErrorNumber::kNoSpace : ErrorNumber::kInvalid,
               "the range ends beyond the volume"};
     case IoStatus::kReadOnly:
       return {ErrorNumber::kPermission, "the volume is read-only"};
-    case IoStatus::kFenced:
-      return {ErrorNumber::kPermission,
-              "another client has taken the volume over; see `catena volume attach`"};
+    case IoStatus::kNotOwner:
+      return {ErrorNumber::kPermission, result.cause};
+    case IoStatus::kRolledBack:
+      return {ErrorNumber::kIo,
+              "the volume has lost writes since this client opened it; restart the client"};
     case IoStatus::kNoSpace:
       return {ErrorNumber::kNoSpace, "a storage server of the volume is full"};
     case IoStatus::kDamaged:
@@ -130,7 +131,8 @@ void Connection::attach(std::unique_ptr<Attachment> attachment) {
     close_stream();
     return;
   }
-  attachment_->wait_until_recorded([this] { stream_.release_output(); });
+  attachment_->wait_until_open([this] { stream_.release_output(); });
+  attachment_->set_hangup_check([this] { return poll_socket(POLLRDHUP); });
   attachment_->set_spec_callback([this] { handle_spec_changed(); });
   handle_spec_changed();
 }
@@ -158,61 +160,21 @@ bool Connection::poll_socket(short events) const {
   return ::poll(&request, 1, 0) > 0;
 }
 
-void Connection::probe_liveness(const Connection& successor) {
-  if (&successor == this || !state_.requires_tls || !state_.identity.process().empty() ||
-      state_.identity.program() != successor.state_.identity.program() || has_exclusive_session_ ||
-      liveness_probe_ != nullptr) {
-    return;
-  }
-  // A probe of a connection that was just active takes a second, which a reader is worth only if
-  // it has the start id of `successor`.
-  const bool is_same_machine = state_.identity.start_id() != 0 &&
-                               state_.identity.start_id() == successor.state_.identity.start_id();
-  const Result<SocketAddress> address = SocketAddress::get_local(stream_.get_socket());
-  if (address && !address->is_unix() &&
-      (may_write_ || is_same_machine || measure_peer_silence(stream_.get_socket()) >= 1s)) {
-    liveness_probe_ = std::make_unique<LivenessProbe>(stream_.get_socket(), loop_.get_time());
-    liveness_timer_.start(kPredecessorCheckInterval, [this] { check_liveness(); });
-  }
-}
-
-void Connection::check_liveness() {
-  const LivenessProbe::State state = liveness_probe_->get_state(loop_.get_time());
-  if (phase_ != Phase::kServing || has_unread_disconnect_ ||
-      state == LivenessProbe::State::kAlive) {
-    liveness_probe_.reset();
-    handler_.start_waiting_connections(volume_.id());
-  } else if (state == LivenessProbe::State::kLost) {
-    count_probe("nbd.half_open_connection_closed");
-    handler_.remove_connection(this);
-  } else {
-    liveness_timer_.start(kPredecessorCheckInterval, [this] { check_liveness(); });
-  }
-}
-
-bool Connection::is_probed_for(const Connection& later) const {
-  return liveness_probe_ != nullptr && state_.identity.program() == later.state_.identity.program();
-}
-
-// A cookie base finds its session without a wait.
 bool Connection::may_pass_session_to(const Connection& later) const {
-  return state_.identity.program() == later.state_.identity.program() && !has_exclusive_session_ &&
-         must_precede(later);
+  return is_same_client(state_.identity, later.state_.identity) && must_precede(later);
 }
 
 bool Connection::must_precede(const Connection& later) const {
-  const bool has_same_program = state_.identity.program() == later.state_.identity.program();
   if (phase_ == Phase::kServing && is_paused_ && stream_.is_send_blocked()) {
     return false;  // Only its client can end that.
   }
-  return (may_write_ || has_same_program) && is_disconnecting();
+  return (may_write_ || is_same_client(state_.identity, later.state_.identity)) &&
+         is_disconnecting();
 }
 
 bool Connection::is_sibling(const Connection& other) const {
-  const proto::ClientIdentity& identity = state_.identity;
-  return &other != this && other.backlog_ != nullptr && !identity.process().empty() &&
-         (other.state_.identity.program() == identity.program() ||
-          other.state_.identity.process() == identity.process());
+  return &other != this && other.backlog_ != nullptr &&
+         is_same_client(state_.identity, other.state_.identity);
 }
 
 void Connection::mark_backlog(Connection& successor) {
@@ -303,8 +265,10 @@ void Connection::handle_memory_granted() {
 }
 
 bool Connection::prepare_queued_request() {
+  const Request& request = pending_request_.value();
+  const Access access = is_modifying(request.command.get()) ? Access::kWrite : Access::kRead;
   return phase_ == Phase::kServing &&
-         attachment_->prepare_transfer(get_payload_memory(pending_request_.value()),
+         attachment_->prepare_transfer(access, get_payload_memory(request),
                                        [this] { handle_output_sent(); });
 }
 
@@ -316,13 +280,12 @@ void Connection::resume_if_possible() {
   }
 }
 
-// The requests before NBD_CMD_DISC must run. The held writes of a killed client must not run long
+// The requests before NBD_CMD_DISC must run. The unread writes of a killed client must not run long
 // after its successor has started.
 bool Connection::handle_hangup(ByteSpan input) {
-  has_unread_disconnect_ =
-      phase_ == Phase::kServing &&
-      find_unread_request(input, [](Command command) { return command == Command::kDisconnect; });
-  return has_unread_disconnect_;
+  return phase_ == Phase::kServing && find_unread_request(input, [](Command command) {
+           return command == Command::kDisconnect;
+         });
 }
 
 std::optional<Request> Connection::find_unread_request(ByteSpan input,
@@ -354,10 +317,8 @@ bool Connection::may_have_unread_write() {
          find_unread_request(stream_.peek_input(kMaxReadAheadBytes).get_bytes(), is_modifying);
 }
 
-void Connection::handle_close(const Error& reason) {
-  // The network can reset a connection, but not a local one, and it cannot close one in order.
-  if (phase_ == Phase::kServing && attachment_ != nullptr &&
-      (reason.code == ErrorCode::kUnavailable || !state_.identity.process().empty())) {
+void Connection::handle_close(const Error& /*reason*/) {
+  if (phase_ == Phase::kServing && attachment_ != nullptr) {
     attachment_->mark_socket_closed();
   }
   is_stream_closed_ = true;
@@ -382,7 +343,6 @@ bool Connection::read_request() {
     close_stream();
     return true;
   }
-  check_cookie(request);
   if (is_modifying(command) && !check_predecessors()) {
     return true;
   }
@@ -425,29 +385,6 @@ bool Connection::check_write_order(const Request& request) {
     return false;
   }
   return true;
-}
-
-void Connection::check_cookie(const Request& request) {
-  if (state_.identity.implementation() != proto::ClientIdentity::QEMU ||
-      request.command.get() == Command::kDisconnect) {
-    return;
-  }
-  const std::uint64_t cookie = request.cookie.get();
-  const std::uint64_t expected_base =
-      cookie_base_.value_or(cookie);  // The first request has slot 0.
-  const std::uint64_t base = get_cookie_base(cookie) == expected_base ? expected_base : 0;
-  if (std::exchange(cookie_base_, base).value_or(0) == base) {
-    return;
-  }
-  // QEMU has abandoned its previous connection, which a proxy may keep open.
-  for (const auto& other : handler_.get_connections(volume_.id())) {
-    if (base != 0 && other.get() != this && other->cookie_base_ == base &&
-        other->phase_ <= Phase::kDraining &&
-        other->state_.identity.credential() == state_.identity.credential()) {
-      other->close_stream();
-    }
-  }
-  has_exclusive_session_ = attachment_->set_cookie_base(base);
 }
 
 bool Connection::reserve_memory() {
@@ -558,7 +495,8 @@ void Connection::execute_request(const Request& request, Buffer payload) {
       break;
     case Command::kCache:
       if (offset > volume_size || length > volume_size - offset) {
-        const Failure failure = describe_failure(IoStatus::kOutOfRange, Command::kCache);
+        const Failure failure =
+            describe_failure({.status = IoStatus::kOutOfRange}, Command::kCache);
         send_error(request, failure.error, failure.cause);
         break;
       }
@@ -604,7 +542,7 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
       writer_.send_success(request, result, sent_bytes);
     }
   } else {
-    const Failure failure = describe_failure(result.status, command);
+    const Failure failure = describe_failure(result, command);
     send_error(request, failure.error, failure.cause);
     if (!std::exchange(has_logged_failure_, true) && handler_.has_log_budget()) {
       spdlog::warn("first failed request of a connection to volume {}: offset={} length={}: {}",

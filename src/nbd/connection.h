@@ -7,7 +7,7 @@
 #include "gateway/attachment.h"
 #include "io/stream.h"
 #include "nbd/backlog.h"
-#include "nbd/liveness_probe.h"
+#include "nbd/keepalive.h"
 #include "nbd/memory_budget.h"
 #include "nbd/negotiation.h"
 #include "nbd/reply_writer.h"
@@ -39,15 +39,9 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // Disconnects if `attachment` is null.
   void attach(std::unique_ptr<Attachment> attachment);
   void start();
-  // Ends the negotiation of a client that another connection has recorded.
-  void release_output() { stream_.release_output(); }
 
   [[nodiscard]] bool was_attached() const { return was_attached_; }
   [[nodiscard]] bool has_started() const { return has_started_; }
-  // A remote client that has lost this connection must resume its session, so `successor` waits
-  // until it is known whether this one is half-open.
-  void probe_liveness(const Connection& successor);
-  [[nodiscard]] bool is_probed_for(const Connection& later) const;
   // Returns whether the end of this connection decides which session `later` gets.
   [[nodiscard]] bool may_pass_session_to(const Connection& later) const;
   // Returns whether `later` may not start yet.
@@ -59,7 +53,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // connections, by not sending a payload or not reading its replies.
   int count_stalled_checks();
   [[nodiscard]] bool has_dead_client_host() const {
-    return state_.principal && state_.identity.process().empty() &&
+    return state_.principal && !is_identified(state_.identity) &&
            is_client_host_dead(stream_.get_socket());
   }
   [[nodiscard]] VolumeId get_volume_id() const { return volume_.id(); }
@@ -76,7 +70,6 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void handle_memory_granted() override;
   bool prepare_queued_request() override;
   void handle_spec_changed();
-  void check_liveness();
 
   // Returns whether the client has left, although not all that it sent may have been executed.
   [[nodiscard]] bool is_disconnecting() const;
@@ -92,7 +85,6 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool may_have_unread_write();
   // Returns false, and closes the connection, if `request` may not write any more.
   bool check_write_order(const Request& request);
-  void check_cookie(const Request& request);
   // Returns false, and pauses the connection, while pending_request_ waits for memory.
   bool reserve_memory();
   MemoryBudget::Reservation take_pending_memory();
@@ -100,7 +92,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void hold_reply_memory(MemoryBudget::Reservation memory, std::size_t queued_bytes);
   // Returns false, and pauses the connection, while it may not start to write.
   bool check_predecessors();
-  // Returns whether `other` reads requests for the same session. Other sessions are fenced instead.
+  // Returns whether `other` reads requests for the same session.
   [[nodiscard]] bool is_sibling(const Connection& other) const;
   // Returns whether a proxy may still hold writes from before the last mark_backlog.
   bool has_marked_backlog();
@@ -152,10 +144,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool has_started_ = false;
   bool is_paused_ = true;
   bool is_stream_closed_ = false;
-  bool has_unread_disconnect_ = false;  // The client has closed its socket after NBD_CMD_DISC.
-  bool has_exclusive_session_ = false;  // See Attachment::set_cookie_base.
   bool has_logged_failure_ = false;
-  std::optional<std::uint64_t> cookie_base_;  // Of all requests so far.
 
   TimePoint resume_time_ = TimePoint::min();  // When reading last resumed after backpressure.
   std::uint64_t received_bytes_ = 0;
@@ -171,17 +160,14 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   BacklogBarrier reply_barrier_;
   Timer reply_timer_;
 
-  std::unique_ptr<LivenessProbe> liveness_probe_;
-  Timer liveness_timer_{loop_};
-
   std::optional<Request> pending_request_;  // It waits for a predecessor, memory or its payload.
   std::size_t discarded_byte_count_ = 0;    // Of the payload of an oversized write.
   std::size_t request_count_ = 0;
   struct SplitRequest {
     TimePoint start_time;
     std::size_t started_bytes = 0;
-    std::size_t part_length = 0;      // Of the part that has memory.
-    IoStatus status = IoStatus::kOk;  // Of the first part that failed.
+    std::size_t part_length = 0;  // Of the part that has memory.
+    IoResult result;              // Of the first part that failed.
     bool has_incomplete_reply = false;
   };
   std::optional<SplitRequest> split_request_;  // The progress of pending_request_.

@@ -173,10 +173,9 @@ bool Negotiation::authenticate_client() {
         context_.authenticator.identify_client(stream_.get_ssl(), offered_principal_);
     if (state_.principal) {
       state_.identity.set_tenant(state_.principal->credential.tenant());
-      if (state_.identity.process().empty()) {
-        state_.identity.set_credential(state_.principal->credential.identity());
-        state_.identity.set_program(fmt::format("{} {}", state_.principal->credential.identity(),
-                                                state_.identity.program()));
+      if (!is_identified(state_.identity)) {
+        state_.identity.set_description(fmt::format("{} ({})", state_.identity.description(),
+                                                    state_.principal->credential.identity()));
       }
     }
   }
@@ -250,7 +249,7 @@ void Negotiation::handle_list() {
           return;
         }
         for (const proto::VolumeSpec& volume : *volumes) {
-          const std::string name = volume.name_history().has_other_tenant() && !state_.principal
+          const std::string name = context_.directory.needs_pinned_name(volume, state_.identity)
                                        ? format_export_name(volume.name(), volume.id())
                                        : volume.name();
           const BigEndian length(static_cast<std::uint32_t>(name.size()));
@@ -315,7 +314,6 @@ void Negotiation::look_up_export(ExportRequest request) {
   set_waiting(true);
   const ExportName name = parse_export_name(request.name);
   state_.identity.set_pinned_volume_id(name.volume_id);
-  state_.identity.set_start_id(state_.identity.credential().empty() ? 0 : name.start_id);
   context_.directory.find_volume(
       name.volume_name, state_.identity,
       lifetime_.guard([this, request = std::move(request)](Result<proto::VolumeSpec> volume) {
@@ -360,18 +358,14 @@ void Negotiation::answer_export_request(const ExportRequest& request,
     if (state_.allocation_export != request.name) {
       state_.allocation_export.reset();
     }
-    if (state_.identity.process().empty()) {
-      state_.identity.set_implementation(state_.allocation_export ? proto::ClientIdentity::QEMU
-                                                                  : proto::ClientIdentity::OTHER);
-    }
     context_.handler.start_transmission(this, stream_.detach(), std::move(state_), *volume);
   }
 }
 
 ExportDescription Negotiation::describe_export(const proto::VolumeSpec& volume) const {
   unsigned flags = kExportHasFlags | kExportSendCache;
-  // The connections of an anonymous client would fence each other.
-  if (!state_.identity.process().empty() || volume.is_read_only()) {
+  // Each unidentified connection is a client of its own, so only one of them could write.
+  if (is_identified(state_.identity)) {
     flags |= kExportCanMultiConnection;
   }
   flags |= volume.is_read_only() ? kExportReadOnly

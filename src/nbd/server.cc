@@ -153,20 +153,17 @@ void Server::start_transmission(Negotiation* negotiation, DetachedStream stream,
                                                      volume, memory_budget_, statistics_, handler));
   for (const auto& connection : connections) {
     connection->mark_backlog(*connections.back());
-    connection->probe_liveness(*connections.back());
   }
   ++statistics_.connection_count;
-  start_connections(volume.id(), connections.back().get());
+  start_waiting_connections(connections.back()->get_volume_id());
 }
 
 void Server::remove_negotiation(Negotiation* negotiation) { negotiations_.erase(negotiation); }
 
 // A client may have left unread writes and NBD_CMD_DISC in its socket. They decide what the next
 // client reads and which session its own next connection gets, so each waits for that much.
-void Server::start_connections(VolumeId volume, const Connection* new_connection) {
+void Server::start_waiting_connections(VolumeId volume) {
   const ConnectionList& connections = connections_.at(volume);
-  // Sessions are opened in the order of their clients, and a probe delays that only briefly.
-  bool is_probe_awaited = false;
   for (auto position = connections.begin(); position != connections.end(); ++position) {
     Connection& connection = **position;
     if (connection.has_started()) {
@@ -176,17 +173,8 @@ void Server::start_connections(VolumeId volume, const Connection* new_connection
       return std::any_of(connections.begin(), position,
                          [&](const auto& earlier) { return ((*earlier).*predicate)(connection); });
     };
-    if (!connection.was_attached()) {
-      is_probe_awaited = is_probe_awaited || has_earlier(&Connection::is_probed_for);
-      if (has_earlier(&Connection::may_pass_session_to)) {
-        if (!connection.get_state().identity.process().empty()) {
-          connection.release_output();
-        }
-      } else if (!is_probe_awaited) {
-        proto::ClientIdentity identity = connection.get_state().identity;
-        identity.set_has_waited(identity.has_waited() || &connection != new_connection);
-        connection.attach(directory_.attach_volume(volume, identity));
-      }
+    if (!connection.was_attached() && !has_earlier(&Connection::may_pass_session_to)) {
+      connection.attach(directory_.attach_volume(volume, connection.get_state().identity));
     }
     if (connection.was_attached() && !has_earlier(&Connection::must_precede)) {
       connection.start();

@@ -50,8 +50,7 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   void start_transmission(Negotiation* negotiation, DetachedStream stream, ClientState state,
                           const proto::VolumeSpec& volume) override;
   void remove_negotiation(Negotiation* negotiation) override;
-  void start_waiting_connections(VolumeId volume) override { start_connections(volume, nullptr); }
-  void start_connections(VolumeId volume, const Connection* new_connection);
+  void start_waiting_connections(VolumeId volume) override;
   const ConnectionList& get_connections(VolumeId volume) override {
     return connections_.at(volume);
   }

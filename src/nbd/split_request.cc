@@ -88,17 +88,18 @@ void Connection::finish_request_part(const IoResult& result, MemoryBudget::Reser
   SplitRequest& split = split_request_.value();
   const bool is_read = request.command.get() == Command::kRead;
   const std::size_t sent_bytes = is_read ? split.started_bytes - split.part_length : 0;
-  split.status = split.status == IoStatus::kOk ? result.status : split.status;
-  const bool has_read_failed = is_read && split.status != IoStatus::kOk;
+  if (split.result.status == IoStatus::kOk && result.status != IoStatus::kOk) {
+    split.result = result;
+  }
+  const bool has_read_failed = is_read && split.result.status != IoStatus::kOk;
   if (has_read_failed && sent_bytes != 0 && !writer_.can_fragment(request)) {
     close_stream();  // The protocol has no other way to fail a reply that has begun.
   } else if (has_read_failed || split.started_bytes == request.length.get()) {
     const SplitRequest finished = split;
     split_request_.reset();
     pending_request_.reset();
-    finish_request(request, finished.start_time,
-                   is_read ? result : IoResult{.status = finished.status}, std::move(memory),
-                   sent_bytes);
+    finish_request(request, finished.start_time, is_read ? result : finished.result,
+                   std::move(memory), sent_bytes);
     release_write_replies();
   } else {
     if (is_read) {

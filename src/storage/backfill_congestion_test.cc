@@ -92,7 +92,7 @@ TEST(BackfillCongestionTest, CongestedSourceSendsAtTheRequiredRate) {
   constexpr std::uint64_t kBlockCount = 900;
   ScriptedChain chain(4);
   chain.change_chain({0, 1, 2});
-  chain.open_session();
+  chain.acquire_volume();
   for (std::uint64_t block = 0; block < kBlockCount; ++block) {
     ASSERT_EQ(chain.write_block(block, 'a'), ReplyStatus::kOk);
   }

@@ -13,7 +13,7 @@ TEST(BackfillTest, CopyDoesNotWaitARoundTripForEachBatch) {
   constexpr Duration kRoundTrip = 3ms;
   ScriptedChain chain(4);
   chain.change_chain({0, 1, 2});
-  chain.open_session();
+  chain.acquire_volume();
   for (std::uint64_t block = 0; block < kBatchCount * kMaxTransferBlockCount; ++block) {
     ASSERT_EQ(chain.write_block(block, 'a'), ReplyStatus::kOk);
   }

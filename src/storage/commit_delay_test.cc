@@ -13,7 +13,7 @@ class CommitDelayTest : public testing::Test, protected ScriptedChain {
  protected:
   CommitDelayTest() : ScriptedChain(3) {
     change_chain({kHead, kMiddle, kTail});
-    open_session();
+    acquire_volume();
     // The store is so small that only a large write obtains credit for more than one block.
     EXPECT_EQ(send_write(make_request(Operation::kWrite, 0, 8 * kBlockSize), 'a', kHead),
               ReplyStatus::kOk);

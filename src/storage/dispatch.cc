@@ -3,9 +3,26 @@
 #include "chain/replies.h"
 #include "storage/probe_handler.h"
 #include "wire/codec.h"
+#include "wire/write_codec.h"
 
 namespace catena {
 namespace {
+
+// The chain and the gateway that a message concerns.
+struct Route {
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  NodeId gateway = NodeId::kNone;
+};
+
+template <typename Message>
+Route get_route(const Message& message) {
+  if constexpr (std::derived_from<Message, google::protobuf::MessageLite>) {
+    return {message.volume_id(), message.epoch(), NodeId{message.gateway()}};
+  } else {
+    return {message.volume, message.epoch, message.gateway};
+  }
+}
 
 // Calls `handler` with the replica and the Header at the start of `body`, if both exist.
 template <typename Header, typename Handler>
@@ -66,20 +83,56 @@ bool try_hold_request(const ReplicaTable& table, const Request& request,
                                                          });
 }
 
-void dispatch_write(ReplicaTable& table, NodeId sender, Buffer body) {
-  const auto request = body.take_value<WriteRequest>();
-  if (!request || (get_role(sender) == Role::kGateway && request->gateway != sender)) {
+// Runs `handler` with the member that serves the request's epoch, or refuses the request. A gateway
+// may send only its own requests.
+template <typename Request, typename Handler>
+void dispatch_request(ReplicaTable& table, NodeId sender, const Request& request,
+                      const Route& route, const HeldRequests::Key& key, std::uint64_t payload_bytes,
+                      Handler handler) {
+  if (get_role(sender) == Role::kGateway && route.gateway != sender) {
     return;
   }
-  if (ChainMember* member = find_member(table, *request)) {
-    member->handle_write(sender, *request, std::move(body));
-  } else if (!try_hold_request(
-                 table, *request,
-                 {MessageType::kWriteRequest, request->session_token, request->request_number},
-                 body.size(),
-                 [=](ChainMember& activated) { activated.handle_write(sender, *request, body); })) {
-    send_write_reply(table.get_context().transport, sender, *request,
-                     refuse_request(table, sender, request->volume, request->epoch));
+  if (ChainMember* member = find_member(table, route)) {
+    handler(*member);
+  } else if (!try_hold_request(table, route, key, payload_bytes, std::move(handler))) {
+    send_refusal(table.get_context().transport, sender, request,
+                 refuse_request(table, sender, route.volume, route.epoch));
+  }
+}
+
+void dispatch_write(ReplicaTable& table, NodeId sender, MessageType type, Buffer body) {
+  if (const auto request = take_write_request(type, body)) {
+    const std::uint64_t payload_bytes = body.size();
+    dispatch_request(table, sender, *request, get_route(*request),
+                     {MessageType::kWriteRequest, request->session_token, request->request_number},
+                     payload_bytes,
+                     [sender, request = *request, body = std::move(body)](ChainMember& member) {
+                       member.handle_write(sender, request, body);
+                     });
+  } else if (const auto session = parse_session_request(type, body)) {
+    dispatch_request(
+        table, sender, *session, get_route(*session), {type, session->session_token, 0}, 0,
+        [=](ChainMember& member) { member.handle_ownership_request(sender, *session); });
+  }
+}
+
+void dispatch_ownership_request(ReplicaTable& table, NodeId sender, const Buffer& body) {
+  if (const auto request = parse_protobuf<proto::OwnershipRequest>(body)) {
+    dispatch_request(
+        table, sender, *request, get_route(*request),
+        {MessageType::kOwnershipRequest, request->gateway(), request->request_id()}, 0,
+        [=](ChainMember& member) { member.handle_ownership_request(sender, *request); });
+  }
+}
+
+void dispatch_owner_answer(ReplicaTable& table, NodeId sender, const Buffer& body) {
+  const auto answer = parse_protobuf<proto::OwnerQuery>(body);
+  if (!answer ||
+      (get_role(sender) == Role::kGateway && strip_shard(sender) != NodeId{answer->gateway()})) {
+    return;
+  }
+  if (ChainMember* member = find_member(table, get_route(*answer))) {
+    member->handle_owner_answer(*answer);
   }
 }
 
@@ -103,15 +156,15 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
   }
 }
 
-void relay_write_reply(ReplicaTable& table, Buffer body) {
-  if (const auto reply = body.take_value<WriteReply>();
-      reply && get_role(reply->gateway) == Role::kGateway) {
-    if (ChainMember* member = find_member(table, *reply)) {
-      member->handle_relayed_reply();
-    }
-    table.get_context().transport.send(reply->gateway, Lane::kData, MessageType::kWriteReply,
-                                       get_object_bytes(*reply));
+template <typename Reply>
+void relay_reply(ReplicaTable& table, const std::optional<Reply>& reply) {
+  if (!reply || get_role(get_route(*reply).gateway) != Role::kGateway) {
+    return;
   }
+  if (ChainMember* member = find_member(table, get_route(*reply))) {
+    member->handle_relayed_reply();
+  }
+  send_reply(table.get_context().transport, get_route(*reply).gateway, *reply);
 }
 
 void dispatch_change_reply(ReplicaTable& table, NodeId sender, const Buffer& body) {
@@ -177,7 +230,17 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
       table.get_block_server().get_window().handle_message(sender, type, body);
       break;
     case MessageType::kWriteReply:
-      relay_write_reply(table, std::move(body));
+    case MessageType::kVersion2Reply:
+      relay_reply(table, parse_write_reply(type, body));
+      relay_reply(table, parse_session_reply(type, body));
+      break;
+    case MessageType::kOwnershipReply:
+      relay_reply(table, parse_protobuf<proto::OwnershipReply>(body));
+      break;
+    case MessageType::kOwnerQuery:
+      if (const auto query = parse_protobuf<proto::OwnerQuery>(body)) {
+        send_owner_query(table.get_context().transport, *query);
+      }
       break;
     default:
       break;
@@ -195,8 +258,12 @@ void dispatch_message(ReplicaTable& table, NodeId sender, Lane lane, MessageType
   if (lane == Lane::kData) {
     table.get_peer_monitor().handle_message(sender, type, body);
   }
-  if (type == MessageType::kWriteRequest) {
-    dispatch_write(table, sender, std::move(body));
+  if (type == MessageType::kWriteRequest || type == MessageType::kVersion2Request) {
+    dispatch_write(table, sender, type, std::move(body));
+  } else if (type == MessageType::kOwnershipRequest) {
+    dispatch_ownership_request(table, sender, body);
+  } else if (type == MessageType::kOwnerQueryReply) {
+    dispatch_owner_answer(table, sender, body);
   } else if (type == MessageType::kReadRequest) {
     dispatch_read(table, sender, std::move(body));
   } else if (type == MessageType::kPing) {

@@ -9,7 +9,7 @@ TEST(ProbeHandlerTest, ProbeThatWaitsForAHungReadEndsWithItsServer) {
   constexpr std::uint32_t kTail = 1;
   ScriptedChain chain(2);
   chain.change_chain({0, kTail});
-  chain.open_session();
+  chain.acquire_volume();
   ASSERT_EQ(chain.send_write(chain.make_request(Operation::kWrite, 0, 32 * kBlockSize), 'a', 0),
             ReplyStatus::kOk);
   chain.get_world().run_for(10s);

@@ -14,7 +14,7 @@ class RecordSpaceTest : public testing::TestWithParam<std::uint32_t>, protected 
  protected:
   RecordSpaceTest() : ScriptedChain(3) {
     change_chain({0, 1, kTail});
-    open_session();
+    acquire_volume();
     for (std::uint64_t block = 0; block < 3; ++block) {
       EXPECT_EQ(write_block(block, 'a'), ReplyStatus::kOk);
     }

@@ -12,6 +12,7 @@ namespace catena {
 namespace {
 
 constexpr std::uint64_t kFastRate = 100 * kMiB;
+constexpr std::uint64_t kAcquireIndex = 3;  // Of the last record of acquire_volume.
 
 std::string make_block(char fill) {
   std::string block(kBlockSize, fill);
@@ -22,7 +23,7 @@ class StorageServerTest : public testing::Test, protected ScriptedChain {
  protected:
   StorageServerTest() : ScriptedChain(4) {
     change_chain({0, 1, 2});
-    open_session();
+    acquire_volume();
   }
 
   void write_blocks(std::uint64_t first_block, std::uint64_t block_count, char fill) {
@@ -59,8 +60,8 @@ TEST_F(StorageServerTest, WriteIsNotAcknowledgedBeforeTheHeadHasPersistedIt) {
   get_disk(0).get_faults() = {.min_latency = 10s, .max_latency = 11s};
 
   EXPECT_EQ(send_write(make_request(Operation::kWrite, 0, kBlockSize), 'a', 2), std::nullopt);
-  EXPECT_EQ(get_status(2).last_index(), 2);
-  EXPECT_EQ(get_status(2).commit_index(), 1);
+  EXPECT_EQ(get_status(2).last_index(), kAcquireIndex + 1);
+  EXPECT_EQ(get_status(2).commit_index(), kAcquireIndex);
   EXPECT_FALSE(read_block(2, 0).has_value());
   expect_block(2, 1, make_block(0));
 }
@@ -199,7 +200,7 @@ TEST_F(StorageServerTest, MalformedWriteIsRefused) {
             ReplyStatus::kInvalid);
   EXPECT_EQ(send_write(make_request(Operation::kZero, kMaxVolumeSize, kBlockSize), 0, 0),
             ReplyStatus::kInvalid);
-  EXPECT_EQ(get_status(0).last_index(), 1);
+  EXPECT_EQ(get_status(0).last_index(), kAcquireIndex);
 }
 
 TEST_F(StorageServerTest, ReturningServerCopiesOnlyWhatItMissed) {
@@ -313,21 +314,6 @@ TEST_F(StorageServerTest, NoReplyExceedsTheBurstAndTheRateLeavesAMarginForClockD
   EXPECT_GT(run_grant(0, 2, kRate, 4s).copied_bytes(), 30 * kBlockSize);
   get_network().set_send_observer(nullptr);
   EXPECT_LE(sent_bytes * (1 + kMaxClockDrift), 4 * kRate);
-}
-
-TEST_F(StorageServerTest, RefusedOpenRevealsTheSessionVersionOnlyOnceItIsCommitted) {
-  WriteRequest request = make_request(Operation::kOpenSession, 0, 0);
-  request.session_token += 1;
-  request.session_version = 1;
-  get_disk(2).get_faults() = {.min_latency = 10s, .max_latency = 11s};
-  ASSERT_EQ(send_write(request, 0, 0), std::nullopt);
-  ASSERT_EQ(get_status(0).last_index(), 2);
-
-  request.session_token += 1;
-  EXPECT_EQ(send_write(request, 0, 0), std::nullopt);
-  get_disk(2).get_faults() = {};
-  get_world().run_for(30s);
-  EXPECT_EQ(send_write(request, 0, 0), ReplyStatus::kSessionMismatch);
 }
 
 TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
@@ -473,7 +459,7 @@ TEST(RetainedLimitTest, ReadWaitsForARetainedReplicaThatTheMemberCannotList) {
   for (std::uint32_t server = 1; server <= kHolder; ++server) {
     chain.change_chain({0, server});
   }
-  chain.open_session();
+  chain.acquire_volume();
   ASSERT_EQ(chain.write_block(0, 'a'), ReplyStatus::kOk);
   chain.change_chain({0, kHolder + 1});
   chain.get_world().run_for(1s);

@@ -81,7 +81,7 @@ struct LogRequest {
 };
 static_assert(sizeof(LogRequest) == 40);
 
-// Followed by `state_size` bytes of session table and by as many records as fit a bounded size.
+// Followed by `state_size` bytes of owner table and by as many records as fit a bounded size.
 struct LogReply {
   VolumeId volume = 0;
   Epoch epoch = 0;

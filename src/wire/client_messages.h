@@ -4,7 +4,6 @@
 // are laid out in memory: little-endian and without padding.
 
 #include <array>
-#include <bit>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -12,8 +11,9 @@
 
 namespace catena {
 
-// A gateway numbers the requests of a session from 1. `watermark` is the highest number up to which
-// it has received every final reply, and request_number - watermark never exceeds this window.
+// A gateway numbers the writes of a session token from 1. `watermark` is the highest number up to
+// which it has received every final reply, and request_number - watermark never exceeds this
+// window.
 inline constexpr std::uint64_t kRequestWindow = 256;
 
 enum class Operation : std::uint32_t {
@@ -22,33 +22,6 @@ enum class Operation : std::uint32_t {
   kWrite = 1,
   // Any number of whole blocks. No payload.
   kZero = 2,
-  // Binds `session_token` to the session that the request's SessionClaim describes, which
-  // invalidates its previous token. Requires the current `session_version`, so that a delayed
-  // request has no effect. `request_number` is only echoed.
-  kOpenSession = 3,
-  // Ends the session if `session_token` is its token. `request_number` is only echoed.
-  kCloseSession = 4,
-  // Written by the head for `catena volume attach` or after a rollback; not accepted from a
-  // gateway.
-  kAttachSession = 5,
-};
-
-// When a client that has a generation gets a new one, which is above all others.
-enum class Renewal : std::uint32_t {
-  kNever = 0,
-  kIfUnused = 1,    // Every other session is fenced.
-  kIfUnfenced = 2,  // Its present generation is not fenced.
-  kAlways = 3,
-};
-
-// Whose session a kOpenSession request opens. It is sent in `offset` and `length`.
-struct SessionClaim {
-  std::uint32_t client = 0;  // Unique among the volume's clients on the gateway.
-  // Applies if the session is not in the table. 0 asks for a new generation.
-  std::uint32_t generation = 0;
-  Renewal renewal = Renewal::kNever;
-  // Nonzero if the client may take over the gateway's session from format 1, which has no client.
-  std::uint32_t may_adopt = 0;
 };
 
 enum class ReplyStatus : std::uint32_t {
@@ -60,28 +33,38 @@ enum class ReplyStatus : std::uint32_t {
   kRetryLater = 2,
   // Write: a block is not allocated and a member is full. Final.
   kNoSpace = 3,
-  // Write: a newer session has written, or see kReadOnlyVolume. Final.
+  // Write of version 2: a newer session has written. Final.
   kFenced = 4,
-  // kOpenSession: repeat with the reply's `session_version`. Write: the token is unknown, because
-  // the session was dropped from a full session table. Open it again and resend the write.
-  kSessionMismatch = 5,
+  // Write: the acquisition has ended. Acquire the volume again and resend the write. In version 2,
+  // the token is unknown, so open the session again.
+  kNotOwner = 5,
   // Read: this member's copy of a block is damaged; try another full member. Write: no member
   // could supply the rest of the block for a sub-block write.
   kDamaged = 6,
   // The request is malformed or its checksums do not match.
   kInvalid = 7,
-  // Write with kSplittableWrite: a member lacks the space for all of it at once. Final; send each
-  // block as a new request.
+  // Write with `may_split`: a member lacks the space for all of it at once. Final; send each block
+  // as a new request.
   kMustSplit = 8,
+  // Write: the volume is read-only. Final.
+  kReadOnly = 9,
+  // Request of version 2: the format gate is open, and the volume has no sessions any more. Import
+  // the session, acquire the volume with the same token and resend the write with the same number.
+  kFormatChanged = 10,
 };
 
 // May be sent to any member, which relays it to the head. Resending is safe: a request is applied
-// once. Only kOk is valid regardless of the epoch; any other reply counts only if its epoch is the
-// one to which the request was last sent.
+// once. Only kOk is valid regardless of the epoch and the acquisition; any other reply counts only
+// if its `epoch` and `acquire_index` are those with which the request was last sent.
+//
+// Send and parse it and its reply with the functions of wire/write_codec.h.
 struct WriteRequest {
-  VolumeId volume = 0;
-  Epoch epoch = 0;
-  std::uint64_t session_token = 0;  // Random and nonzero; chosen anew for each kOpenSession.
+  VolumeId volume{};
+  Epoch epoch{};
+  // Random and nonzero. It names one client's request numbers in one gateway process, and stays the
+  // same when the client acquires the volume again.
+  std::uint64_t session_token = 0;
+  LogIndex acquire_index{};  // From the OwnershipReply. 0 in version 2.
   std::uint64_t request_number = 0;
   std::uint64_t watermark = 0;
   std::uint64_t offset = 0;        // Bytes.
@@ -91,56 +74,38 @@ struct WriteRequest {
   // fastest. Duplicates and errors are answered through the member that received the request.
   NodeId reply_server = NodeId::kNone;
   Operation operation = Operation::kWrite;
-  std::uint32_t session_version = 0;  // For kOpenSession; see also kAllocatingWrite.
+  // 1 allocates the block even if all of it is zero. Otherwise a sub-block write of zeroes may be
+  // part of a trim, and leaves a hole unallocated.
+  std::uint8_t must_allocate = 0;
+  std::uint8_t may_split = 0;     // 1 allows kMustSplit.
+  std::uint8_t is_version_2 = 0;  // 1 for a write of a session; see wire/session_messages.h.
+  std::array<std::uint8_t, 9> reserved{};
 };
-static_assert(sizeof(WriteRequest) == 72);
-
-// The `session_version` of a kWrite that allocates its block even if all of it is zero. Without
-// this value, a sub-block write of zeroes may be part of a trim, and leaves a hole unallocated.
-inline constexpr std::uint32_t kAllocatingWrite = 0xFFFF'FFFF;
-// The `session_version` of a kWrite of several blocks whose sender understands kMustSplit.
-inline constexpr std::uint32_t kSplittableWrite = 0xFFFF'FFFE;
-
-inline SessionClaim get_session_claim(const WriteRequest& request) {
-  return std::bit_cast<SessionClaim>(std::array{request.offset, request.length});
-}
-inline void set_session_claim(WriteRequest& request, const SessionClaim& claim) {
-  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(claim);
-  request.offset = words[0];
-  request.length = words[1];
-}
+static_assert(sizeof(WriteRequest) == 88);
 
 struct WriteReply {
-  VolumeId volume = 0;
-  Epoch epoch = 0;  // The epoch of the request, or for kOk the epoch in which it committed.
+  VolumeId volume{};
+  Epoch epoch{};  // The epoch of the request, or for kOk the epoch in which it committed.
   std::uint64_t session_token = 0;
+  LogIndex acquire_index{};  // That of the request, unless the status is kOk.
   std::uint64_t request_number = 0;
+  LogIndex commit_index{};  // For kOk, a committed index that is at least that of the write.
   NodeId gateway = NodeId::kNone;
   Operation operation = Operation::kWrite;
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
   Contention contention = Contention::kNone;
-  std::uint8_t reserved = 0;
-  // For kSessionMismatch, the table's version. For an opened or closed session, its generation, or
-  // 0 if that is not known. For an acknowledged write, see kCommitIndexFlag.
-  std::uint64_t session_version = 0;
+  std::uint8_t is_version_2 = 0;  // That of the request.
+  std::uint64_t reserved = 0;
 };
-static_assert(sizeof(WriteReply) == 56);
-
-// Set in the `session_version` of a kOk reply to a kWrite or kZero, unless it is from version
-// 0.2.0. The other bits are a committed log index that is at least that of the write.
-inline constexpr std::uint64_t kCommitIndexFlag = std::uint64_t{1} << 63U;
-
-// The `session_version` of a kFenced reply if the volume is read-only. A gateway of version 0.2.0
-// would resend a write with any other status forever.
-inline constexpr std::uint32_t kReadOnlyVolume = 0xFFFF'FFFF;
+static_assert(sizeof(WriteReply) == 72);
 
 enum class ReadKind : std::uint32_t {
   kData = 0,        // At most kMaxTransferBlockCount blocks.
   kAllocation = 1,  // Any number of blocks.
 };
 
-// May be sent to any full member. Needs no session.
+// May be sent to any full member. Needs no ownership.
 struct ReadRequest {
   VolumeId volume = 0;
   Epoch epoch = 0;

@@ -10,12 +10,18 @@ namespace catena {
 // a Protobuf message.
 enum class MessageType : std::uint16_t {
   // Gateway and storage server.
-  kWriteRequest = 1,        // WriteRequest
-  kWriteReply = 2,          // WriteReply
+  kVersion2Request = 1,     // WriteRequest or SessionRequest; see wire/write_codec.h
+  kVersion2Reply = 2,       // WriteReply or SessionReply
   kReadRequest = 3,         // ReadRequest
   kReadReply = 4,           // ReadReply
   kChainUpdate = 5,         // proto::Volume; precedes kStaleEpoch, or ends a delegated change
   kRevocationExchange = 6,  // proto::RevocationExchange
+  kWriteRequest = 7,        // WriteRequest
+  kWriteReply = 8,          // WriteReply
+  kOwnershipRequest = 9,    // proto::OwnershipRequest
+  kOwnershipReply = 10,     // proto::OwnershipReply
+  kOwnerQuery = 11,         // proto::OwnerQuery
+  kOwnerQueryReply = 12,    // proto::OwnerQuery
 
   // Between storage servers.
   kAppend = 16,              // Progress, then a record
@@ -49,6 +55,8 @@ enum class MessageType : std::uint16_t {
   kLeaseRevocationReply = 51,  // LeaseRevocation
   kCommitQuery = 52,           // CommitQuery
   kCommitQueryReply = 53,      // CommitQuery
+  kHandover = 54,              // proto::Handover
+  kHandoverReply = 55,         // proto::Handover
 
   // Failure detection.
   kProbeRequest = 56,  // ProbeRequest

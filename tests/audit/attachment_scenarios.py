@@ -8,6 +8,7 @@ import random
 import secrets
 import threading
 import time
+from pathlib import Path
 from typing import Any, Callable
 
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
@@ -38,21 +39,26 @@ def format_uri(run: AuditRun, gateway: str, volume: Any, generator: random.Rando
 
 
 class RecordedGuest:
-    """A process that reads, and after `start_writing` also writes, even when it is fenced."""
+    """A process that reads, and after `start_writing` also writes, even when it is outdated."""
 
-    def __init__(self, clients: VolumeClients, gateway: str, uri: str, seed: float) -> None:
+    def __init__(self, clients: VolumeClients, gateway: str, uri: str, seed: float,
+                 connection: int) -> None:
         self.clients = clients
         self.gateway = gateway
         self.process = GuestProcess(uri)
         self.random = random.Random(seed)
-        self.connection = next(clients.connection_indexes)
+        self.connection = connection
         self.counters = itertools.count(1)
         self.is_writer = False
         self.answered_requests: set[tuple[str, int]] = set()
         self.request_lock = threading.Lock()
         self.stop_event = threading.Event()
         self.thread = threading.Thread(target=self.send_requests, daemon=True)
+        self.process.read_bytes(0, SECTOR_BYTES)  # QEMU's geometry probe.
+
+    def start_reading(self) -> None:
         self.thread.start()
+        self.wait_for_reply("read")
 
     def send_request(self) -> None:
         first_sector = self.random.randrange(CONTESTED_BLOCK_COUNT) * BLOCK_SECTORS
@@ -86,7 +92,8 @@ class RecordedGuest:
         self.stop_event.set()
         if is_killed:
             self.process.kill()
-        self.thread.join()
+        if self.thread.is_alive():
+            self.thread.join()
         if not is_killed:
             self.process.disconnect()
 
@@ -99,7 +106,9 @@ class ContestedVolume:
         self.random = random.Random(run.random.random())
         # In the order of their start.
         self.guests: list[RecordedGuest] = []
-        self.writer: RecordedGuest | None = None
+        # Below that of every writer, so the checker treats its writes as fenced.
+        self.refused_connection = next(self.clients.connection_indexes)
+        self.writer = self.start_guest(self.choose_gateway())
 
     def choose_gateway(self) -> str:
         return self.random.choice(self.run.cluster.list_nodes("gateway"))
@@ -107,71 +116,85 @@ class ContestedVolume:
     def choose_uri(self, gateway: str) -> str:
         return format_uri(self.run, gateway, self.volume, self.random)
 
-    def start_guest(self, gateway: str) -> RecordedGuest:
-        guest = RecordedGuest(self.clients, gateway, self.choose_uri(gateway), self.random.random())
-        self.guests.append(guest)
-        guest.wait_for_reply("read")
+    def start_guest(self, gateway: str, connection: int | None = None) -> RecordedGuest:
+        self.guests.append(RecordedGuest(
+            self.clients, gateway, self.choose_uri(gateway), self.random.random(),
+            next(self.clients.connection_indexes) if connection is None else connection))
         time.sleep(self.random.uniform(0, 0.5))
-        return guest
+        return self.guests[-1]
 
-    def stop_guest(self, guest: RecordedGuest) -> None:
+    def stop_guest(self, guest: RecordedGuest, is_killed: bool | None = None) -> None:
         self.guests.remove(guest)
-        guest.stop(is_killed=self.random.random() < 0.6)
+        guest.stop(is_killed=self.random.random() < 0.6 if is_killed is None else is_killed)
 
-    def migrate_guest(self, gateway: str | None = None) -> None:
-        """Leave the source running, as if the virtual machine had been started twice."""
-        self.writer = self.start_guest(gateway or self.choose_gateway())
-        self.writer.start_writing()
+    def boot_guest(self, guest: RecordedGuest) -> None:
+        self.writer = guest
+        guest.start_reading()
+        guest.start_writing()
         if len(self.guests) > MAXIMUM_FENCED_COUNT + 1:
             self.stop_guest(self.random.choice(self.guests[:-1]))
+
+    def migrate_guest(self) -> None:
+        """The source ends only after the target has resumed, as under libvirt."""
+        source, target = self.writer, self.start_guest(self.choose_gateway())
+        source.stop_event.set()
+        source.thread.join()
+        timer = threading.Timer(self.random.uniform(0, 0.3), self.stop_guest, [source])
+        timer.start()
+        self.writer = target
+        target.start_reading()
+        target.start_writing()
+        timer.join()
 
     def cancel_migration(self) -> None:
         self.stop_guest(self.start_guest(self.choose_gateway()))
 
+    def start_second_guest(self) -> None:
+        guest = self.start_guest(self.choose_gateway(), self.refused_connection)
+        guest.start_reading()
+        guest.start_writing()
+        self.stop_guest(guest)
+
     def restart_guest(self) -> None:
-        if self.writer:
-            self.stop_guest(self.writer)
-        time.sleep(self.random.uniform(0, 1))
-        self.migrate_guest()
+        self.stop_guest(self.writer)
+        self.boot_guest(self.start_guest(self.writer.gateway))
 
     def export_volume(self) -> None:
         name = self.volume["name"]
         self.run.cluster.run_once("volume", "export", name, "--force",
                                   self.run.cluster.directory / f"{name}.raw")
 
-    def attach_gateway(self, gateway: str) -> int:
-        """Record `catena volume attach`, and return the connection index that it stands for."""
-        connection, start_time = next(self.clients.connection_indexes), get_time()
-        wait_until(lambda: not self.run.cluster.run_once("volume", "attach", self.volume["name"],
+    def run_volume_command(self, command: str, gateway: str) -> None:
+        wait_until(lambda: not self.run.cluster.run_once("volume", command, self.volume["name"],
                                                          gateway).returncode,
-                   HEAL_TIMEOUT_SECONDS, "catena volume attach")
-        self.clients.record_operation("attach", connection, 0, 0, [], start_time, get_time(),
-                                      SUCCESS)
-        return connection
+                   HEAL_TIMEOUT_SECONDS, f"catena volume {command}")
 
     def replace_host(self) -> None:
-        """Follow the runbook: attach a gateway that has no guest, and then start one there."""
-        gateway = self.choose_gateway()
-        for guest in [guest for guest in self.guests if guest.gateway == gateway]:
-            self.stop_guest(guest)
-        self.attach_gateway(gateway)
-        self.migrate_guest(gateway)
+        """Follow the runbook, and leave the former owner running."""
+        (gateway,) = set(self.run.cluster.list_nodes("gateway")) - {self.writer.gateway}
+        connection, start_time = next(self.clients.connection_indexes), get_time()
+        self.run_volume_command("attach", gateway)
+        self.clients.record_operation("attach", connection, 0, 0, [], start_time, get_time(),
+                                      SUCCESS)
+        self.boot_guest(self.start_guest(gateway))
 
-    def attach_guest(self) -> None:
-        """Give the volume to the newest guest of a gateway, which may be a fenced one."""
+    def hand_over_volume(self) -> None:
+        """Give the volume to the newest guest of a gateway, which may be an outdated one."""
         guest = self.random.choice(list({guest.gateway: guest for guest in self.guests}.values()))
         with guest.request_lock:
-            guest.connection = self.attach_gateway(guest.gateway)
+            self.run_volume_command("handover", guest.gateway)
+            guest.connection = next(self.clients.connection_indexes)
         self.writer = guest
         guest.wait_for_reply("write")
 
     def list_steps(self) -> list[Callable[[], None]]:
-        return [self.migrate_guest, self.migrate_guest, self.cancel_migration, self.restart_guest,
-                self.export_volume, self.attach_guest, self.replace_host]
+        return [self.migrate_guest, self.migrate_guest, self.cancel_migration,
+                self.start_second_guest, self.restart_guest, self.export_volume,
+                self.hand_over_volume, self.replace_host]
 
     def change_writers(self, stop_event: threading.Event) -> None:
         try:
-            self.migrate_guest()
+            self.boot_guest(self.writer)
             while not stop_event.wait(self.random.uniform(0, 2)):
                 self.random.choice(self.list_steps())()
         finally:
@@ -180,11 +203,11 @@ class ContestedVolume:
 
 
 class TlsContestedVolume(ContestedVolume):
-    """The gateway cannot see these guests' processes, and knows each by its own credential."""
+    """Each guest has its own credential, and uses the TLS socket."""
 
     def __init__(self, run: AuditRun, name: str) -> None:
-        super().__init__(run, name)
         self.identities: list[str] = []
+        super().__init__(run, name)
 
     def choose_uri(self, gateway: str) -> str:
         cluster, identity = self.run.cluster, f"guest{secrets.token_hex(8)}"
@@ -192,12 +215,9 @@ class TlsContestedVolume(ContestedVolume):
         cluster.run_command("credential", "create", identity, "--tenant", self.volume["tenant"],
                             "--psk-file", key_file)
         self.identities.append(identity)
-        return (f"nbds://{identity}@{cluster.nodes[gateway]['nbd_tls_address']}/"
-                f"{self.volume['name']}:{self.volume['id']}?tls-psk-file={key_file}")
-
-    def list_steps(self) -> list[Callable[[], None]]:
-        """Omit `volume attach`: a guest that died while its gateway was down may be the newest."""
-        return [self.migrate_guest, self.cancel_migration, self.restart_guest, self.export_volume]
+        socket_path = Path(cluster.nodes[gateway]["nbd_socket"]).with_suffix(".tls")
+        return (f"nbds+unix://{identity}@/{self.volume['name']}:{self.volume['id']}"
+                f"?socket={socket_path}&tls-psk-file={key_file}")
 
     def change_writers(self, stop_event: threading.Event) -> None:
         super().change_writers(stop_event)
@@ -221,7 +241,7 @@ def contest_volumes(run: AuditRun, inject_faults: Callable[[], None],
 
 
 def migrate_guests_during_faults(run: AuditRun) -> None:
-    """Overlap transient faults with the loss of one disk, whose copy must get the sessions."""
+    """Overlap transient faults with the loss of one disk, whose copy must get the owner."""
     contest_volumes(run, lambda: overlap_faults(
         run, lambda: restart_on_disk(run, run.choose_nodes(1, "storage"), wipe_nodes)))
 
@@ -231,7 +251,6 @@ def fail_gateways(run: AuditRun) -> None:
         run.sleep_randomly(1, 3)
         with inject_fault(run, run.choose_nodes(run.random.randint(1, 2), "gateway")):
             run.sleep_randomly(0, 2)
-    restart_on_disk(run, run.choose_nodes(1, "gateway"), wipe_nodes)
     run.sleep_randomly(2, 3)
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""An NBD client in a process of its own, because a session belongs to a process.
+"""An NBD client in a process of its own, because a process is one client.
 
 Like QEMU, it reconnects and resends a request until that is answered. Each line on stdin is a
 request `[command, offset, hexadecimal payload or length]`, and each line on stdout its reply

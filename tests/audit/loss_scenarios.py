@@ -17,8 +17,6 @@ from transient_faults import record_fault, stop_nodes
 BLOCK_COUNT = 64
 # An idle store confirms its last group within 400 ms, and damage before that is a torn write.
 SETTLE_SECONDS = 1
-# The config service records a fence "a moment" after it takes effect.
-FENCE_REPORT_SECONDS = 3
 
 
 class ScratchVolume:
@@ -125,10 +123,10 @@ def confirm_old_disk(run: AuditRun) -> None:
         member, *others = volume.get_chain()
         save_snapshots(run, [member])
         saved_blocks = dict(volume.blocks)
+        run.cluster.run_command("volume", "attach", volume.name, "gateway-2")
         fenced_guest, volume.guest = volume.guest, GuestProcess(volume.uri)
         for index in range(run.random.randint(1, BLOCK_COUNT // 2)):
             volume.write_blocks(range(index, index + 1))
-        time.sleep(FENCE_REPORT_SECONDS)
         volume.blocks = saved_blocks
         with stop_nodes(run, [member, *others]):
             roll_back_nodes(run, [member])
@@ -137,7 +135,8 @@ def confirm_old_disk(run: AuditRun) -> None:
             wait_until(lambda: not run.cluster.run_once("volume", "confirm", volume.name,
                                                         member).returncode,
                        HEAL_TIMEOUT_SECONDS, "catena volume confirm")
-            if (outcome := fenced_guest.write_bytes(0, os.urandom(BLOCK_BYTES))) != "EPERM":
+            outcome = fenced_guest.write_bytes(0, os.urandom(BLOCK_BYTES))
+            if outcome not in ("EPERM", "EIO"):
                 run.record_failure(f"a fenced write after the confirmation got {outcome}")
             fenced_guest.kill()
             volume.verify_blocks("after the confirmation")

@@ -363,7 +363,7 @@ def fence_gateway(run: AuditRun) -> None:
     with run.record_event("takeover", permitted_error="EPERM"):
         with run.random.choice([pause_nodes, partition_nodes])(run, [old_gateway]):
             for volume in run.volumes:
-                run.cluster.run_command("volume", "attach", volume, run.writer_gateway)
+                run.cluster.run_command("volume", "handover", volume, run.writer_gateway)
             run.recorder.send_signal(signal.SIGUSR1)
             run.sleep_randomly(1, 3)
         run.wait_for_clients()

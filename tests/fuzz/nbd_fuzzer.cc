@@ -43,14 +43,15 @@ class NullAttachment final : public Attachment {
              std::move(completion));
   }
   void close(Callback callback) override { loop_.defer(lifetime_.guard(std::move(callback))); }
-  bool set_cookie_base(std::uint64_t /*cookie_base*/) override { return true; }
-  void wait_until_recorded(Callback callback) override { callback(); }
+  void wait_until_open(Callback callback) override { callback(); }
   [[nodiscard]] bool has_delayed_volume(
       absl::FunctionRef<bool(VolumeId)> /*is_selected*/) const override {
     return true;
   }
   void mark_socket_closed() override {}
-  bool prepare_transfer(std::uint64_t /*byte_count*/, Callback /*callback*/) override {
+  void set_hangup_check(std::function<bool()> /*check*/) override {}
+  bool prepare_transfer(Access /*access*/, std::uint64_t /*byte_count*/,
+                        Callback /*callback*/) override {
     return true;
   }
 
@@ -85,6 +86,10 @@ class NullDirectory final : public VolumeDirectory {
       callback(name == spec_.name() ? Result<proto::VolumeSpec>(spec_)
                                     : make_error(ErrorCode::kNotFound, "unknown volume"));
     });
+  }
+  [[nodiscard]] bool needs_pinned_name(const proto::VolumeSpec& /*spec*/,
+                                       const proto::ClientIdentity& /*client*/) const override {
+    return false;
   }
   void list_volumes(const std::string& /*tenant*/, ListCallback callback) override {
     loop_.defer([this, callback = std::move(callback)]() mutable { callback(std::vector{spec_}); });

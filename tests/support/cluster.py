@@ -172,6 +172,9 @@ class Cluster:
         """Returns the ids of the chain's servers, head first."""
         return [member["server"] for member in self.run_json("volume", "show", volume)["chain"]]
 
+    def get_pinned_name(self, volume: str) -> str:
+        return f"{volume}:{self.run_json('volume', 'show', volume)['id']}"
+
     def get_nbd_uri(self, volume: str, gateway: str = "gateway-1") -> str:
         return f"{self.get_node(gateway)['nbd_uri']}/{volume}"
 

@@ -109,10 +109,11 @@ class VirtualMachine:
 
     PROMPT = "qemu-io> "
 
-    def __init__(self, qemu_arguments, server=None):
+    def __init__(self, qemu_arguments, server=None, timeout=IO_TIMEOUT, repeats_open=False):
         objects, options = parse_qemu_arguments(qemu_arguments)
         options.setdefault("auto-read-only", False)  # The default of -blockdev.
-        options["open-timeout"] = 0  # Otherwise QEMU repeats a refused negotiation.
+        # Otherwise QEMU repeats a refused negotiation.
+        options["open-timeout"] = HEAL_TIMEOUT if repeats_open else 0
         if server:
             options["server"] = server
         self.process = subprocess.Popen(
@@ -120,7 +121,7 @@ class VirtualMachine:
              "json:" + json.dumps({"file": options})],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0)
         self.output = ""
-        self.is_open = self.wait_for_prompt(IO_TIMEOUT)
+        self.is_open = self.wait_for_prompt(timeout)
 
     def is_idle(self):
         return self.output.endswith(self.PROMPT) and self.process.poll() is None
@@ -160,7 +161,8 @@ class VirtualMachine:
 
     def read_character(self, timeout=IO_TIMEOUT):
         """Returns the first byte of block 0, or None after an error or `timeout`."""
-        if self.send_command("read -v 0 512") and self.wait_for_prompt(timeout):
+        # The gateway takes a read of exactly sector 0 for QEMU's geometry probe.
+        if self.send_command("read -v 0 1024") and self.wait_for_prompt(timeout):
             if match := re.search(r"00000000:\s+([0-9a-f]{2})", self.output):
                 return chr(int(match[1], 16))
         return None
@@ -185,7 +187,6 @@ class Cluster(local_cluster.Cluster):
         super().__init__(directory)
         self.exit_stack = exit_stack
         self.binary = CATENA_BINARY
-        self.has_start_ids = True  # If False, get_qemu_arguments returns those of version 0.2.0.
 
     def run_process(self, *arguments, **options):
         return local_cluster.run_program(self.binary, *arguments, check=False, env=self.environment,
@@ -239,18 +240,16 @@ class Cluster(local_cluster.Cluster):
         return reports[0] if reports else None
 
     def get_qemu_arguments(self, volume, gateway="gateway-1", *options):
-        arguments = self.run_json("volume", "qemu-args", volume, "--gateway", gateway, *options)
-        return arguments if self.has_start_ids else [
-            re.sub(r'("export":"[^":]+:\d+):\w+', r"\1", argument) for argument in arguments]
+        return self.run_json("volume", "qemu-args", volume, "--gateway", gateway, *options)
 
     def connect_client(self, volume, gateway="gateway-1"):
         client = NbdClient(self.get_qemu_arguments(volume, gateway))
         self.exit_stack.callback(client.close_connection)
         return client
 
-    def start_qemu(self, qemu_arguments, server=None):
-        """Returns a VM whose `is_open` is False if it could not open its disk."""
-        machine = VirtualMachine(qemu_arguments, server)
+    def start_qemu(self, qemu_arguments, server=None, **options):
+        """Returns a VM whose `is_open` is False if it has not opened its disk within `timeout`."""
+        machine = VirtualMachine(qemu_arguments, server, **options)
         self.exit_stack.callback(machine.kill_process)
         return machine
 

@@ -11,6 +11,9 @@ from cluster import TIMEOUT_SECONDS, wait_until
 from guest_image import build_initramfs, get_kernel
 
 DISK_NODE = "disk0"
+KERNEL_ARGUMENTS = "console=ttyS0 loglevel=1 panic=-1 no_timer_check"
+# QEMU 7.2 with TCG corrupts migrating guests whose RAM is a multiple of 256 KiB.
+MEMORY_KIB = 262152
 
 
 def get_blockdev_options(nbd_uri: str) -> str:
@@ -23,7 +26,33 @@ def get_blockdev_options(nbd_uri: str) -> str:
                  "reconnect-delay": int(TIMEOUT_SECONDS)}})
 
 
-class VirtualMachine:
+class GuestConsole:
+    """The shell on a guest's serial port."""
+
+    def __init__(self, stream: TextIO) -> None:
+        self.stream = stream
+
+    def read_result(self) -> str:
+        """Returns the output of the running command or of the boot, which must succeed."""
+        output = ""
+        while "@status " not in output or not output.endswith("\n"):
+            line = self.stream.readline()
+            assert line, f"QEMU exited:\n{output}"
+            output += line
+        output, status = output.rsplit("@status ", 1)
+        assert int(status) == 0, f"the guest's command exited with {int(status)}:\n{output}"
+        return output.strip()
+
+    def start_command(self, command: str) -> None:
+        print(command, file=self.stream, flush=True)
+
+    def run(self, command: str) -> str:
+        """Runs one line of shell in the guest and returns its output."""
+        self.start_command(command)
+        return self.read_result()
+
+
+class VirtualMachine(GuestConsole):
     """A QEMU process whose sockets and log are in `directory`. Its disk is /dev/vda."""
 
     def __init__(self, directory: Path, disk: str | list[str],
@@ -36,12 +65,11 @@ class VirtualMachine:
         self.directory = directory
         build_initramfs(directory / "initramfs")
         with open(directory / "qemu.log", "w") as log:
-            # QEMU 7.2 with TCG corrupts migrating guests whose RAM is a multiple of 256 KiB.
             self.process = subprocess.Popen(
-                ["qemu-system-x86_64", "-accel", "tcg", "-m", "262152k", "-nodefaults",
+                ["qemu-system-x86_64", "-accel", "tcg", "-m", f"{MEMORY_KIB}k", "-nodefaults",
                  "-display", "none", "-no-reboot", "-kernel", str(get_kernel()),
                  "-initrd", str(directory / "initramfs"),
-                 "-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check",
+                 "-append", KERNEL_ARGUMENTS,
                  "-serial", f"unix:{directory}/console,server=on,wait=on",
                  "-qmp", f"unix:{directory}/qmp,server=on,wait=off",
                  *disk_arguments,
@@ -49,7 +77,7 @@ class VirtualMachine:
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def connect(self) -> None:
-        self.console = self.open_socket("console")
+        self.stream = self.open_socket("console")
         self.monitor = self.open_socket("qmp")
         self.monitor.readline()
         self.call_monitor("qmp_capabilities")
@@ -72,24 +100,8 @@ class VirtualMachine:
         assert "return" in reply, reply
         return reply["return"]
 
-    def read_result(self) -> str:
-        """Returns the output of the running command or of the boot, which must succeed."""
-        output = ""
-        while "@status " not in output or not output.endswith("\n"):
-            line = self.console.readline()
-            assert line, f"QEMU exited:\n{output}{(self.directory / 'qemu.log').read_text()}"
-            output += line
-        output, status = output.rsplit("@status ", 1)
-        assert int(status) == 0, f"the guest's command exited with {int(status)}:\n{output}"
-        return output.strip()
-
-    def run(self, command: str) -> str:
-        """Runs one line of shell in the guest and returns its output."""
-        print(command, file=self.console, flush=True)
-        return self.read_result()
-
     def migrate_to(self, target: "VirtualMachine") -> None:
-        """Migrates the running guest, and returns once it runs in `target`."""
+        """Migrates the running guest, and quits once it runs in `target`, as libvirt does."""
         def is_complete() -> bool:
             status = self.call_monitor("query-migrate")
             assert status["status"] != "failed", status
@@ -98,6 +110,7 @@ class VirtualMachine:
         self.call_monitor("migrate", uri=f"unix:{target.directory}/migration")
         wait_until(is_complete, "the migration has completed")
         wait_until(lambda: target.call_monitor("query-status")["running"], "the target runs")
+        self.quit()
 
     def quit(self) -> None:
         """Ends QEMU, which disconnects from its disk cleanly."""

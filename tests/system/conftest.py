@@ -19,8 +19,10 @@ from typing import Any
 import pytest
 
 import harness
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from harness import CATENA_BINARY, require_condition
+from libvirt_host import LibvirtHost
+from virtual_machine import VirtualMachine
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
@@ -148,3 +150,36 @@ def start_cluster(empty_cluster):
 def cluster(request, is_in_host_environment):
     """A running cluster with the defaults of `make_cluster` or of `start_cluster`."""
     return request.getfixturevalue("make_cluster" if is_in_host_environment else "start_cluster")()
+
+
+@pytest.fixture
+def start_guest(work_directory: Path) -> Iterator[Callable[..., VirtualMachine]]:
+    """Returns a function that boots a Linux guest, or starts the target of its migration."""
+    machines: list[VirtualMachine] = []
+
+    def start_machine(disk: str | list[str], is_migration_target: bool = False) -> VirtualMachine:
+        machine = VirtualMachine(work_directory / f"vm{len(machines)}", disk, is_migration_target)
+        machines.append(machine)
+        machine.connect()
+        if not is_migration_target:
+            machine.read_result()
+        return machine
+
+    yield start_machine
+    for machine in machines:
+        machine.process.kill()
+        machine.process.wait()
+
+
+@pytest.fixture
+def libvirt_hosts(work_directory):
+    """Two hosts, whose certificates for NBD are in `work_directory`/tls."""
+    (work_directory / "tls").mkdir()
+    hosts = [LibvirtHost(work_directory / name, work_directory / "tls") for name in "ab"]
+    for host in hosts:
+        wait_until(lambda: host.run("version", check=False).returncode == 0, "libvirtd answers")
+    yield hosts
+    for host in hosts:
+        host.run("destroy", "vm", check=False)
+        host.process.terminate()
+        host.process.wait()

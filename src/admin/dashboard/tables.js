@@ -49,7 +49,7 @@ function createVolumeRow(explanation) {
   });
   return createRow([volume.name, volume.tenant, `${formatSize(volume.used_bytes)} of ${formatSize(volume.size_bytes)}`,
                     createElement("span", level && `loss ${level}`, `${volume.copy_count}, ${health}`),
-                    chain.join(" \u203a "), text]);
+                    chain.join(" \u203a "), volume.owner?.description ?? "\u2013", text]);
 }
 
 async function updateVolumes() {

@@ -2,6 +2,7 @@
 
 #include "config/chains/chain_controller.h"
 #include "config/common/admin_operation.h"
+#include "config/gateways/handover_requests.h"
 #include "config/status/zone_view.h"
 
 namespace catena::config {
@@ -12,6 +13,7 @@ struct AdminContext {
   Catalog& catalog;
   ServerHealth& health;
   GatewayRegistry& registry;
+  HandoverRequests& handovers;
   ChainController& chains;
 };
 

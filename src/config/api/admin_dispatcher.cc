@@ -111,6 +111,8 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
       return start_volume_update(context_, request.update_volume());
     case admin::Request::kDeleteVolume:
       return start_volume_deletion(context_, request.delete_volume());
+    case admin::Request::kHandOverVolume:
+      return start_volume_handover(context_, request.hand_over_volume());
     case admin::Request::kAttachVolume:
       return start_volume_attachment(context_, request.attach_volume());
     case admin::Request::kConfirmWitness:

@@ -219,10 +219,13 @@ Status check_detached(const ZoneView& zone, const std::vector<VolumeId>& ids) {
     }
     if (const std::vector<NodeId> gateways = list_attached_gateways(zone.chains, *volume);
         !gateways.empty()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "volume {} is attached on {}; use --force to delete it anyway",
-                        quote_text(volume->record.volume().spec().name()),
-                        fmt::join(gateways, ", "));
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "volume {} is attached on {}{}; use --force to delete it anyway",
+          quote_text(volume->record.volume().spec().name()), fmt::join(gateways, ", "),
+          volume->owner_gateway == NodeId::kNone
+              ? ""
+              : ", and owned by " + describe_owner(zone.chains, *volume).description());
     }
     CATENA_RETURN_IF_ERROR(check_unreported_clients(zone.chains, *volume));
     const proto::Volume& record = volume->record.volume();
@@ -230,7 +233,7 @@ Status check_detached(const ZoneView& zone, const std::vector<VolumeId>& ids) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "volume {} may be attached, because no server of its chain has reported its "
-          "sessions; use --force to delete it anyway",
+          "owner; use --force to delete it anyway",
           quote_text(record.spec().name()));
     }
   }
@@ -295,20 +298,34 @@ void reconnect_clients(Catalog& catalog, VolumeId id) {
   });
 }
 
-Result<AdminOperation> attach_volume(const AdminContext& context, const std::string& name,
-                                     VolumeId id, NodeId gateway) {
-  const ZoneView& zone = context.zone;
+Result<NodeId> parse_gateway(const std::string& text) {
+  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(text));
+  if (get_role(gateway) != Role::kGateway) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
+  }
+  return gateway;
+}
+
+// An `id` of 0 accepts any volume of that name.
+Result<const VolumeState*> find_pinned_volume(const ZoneView& zone, const std::string& name,
+                                              VolumeId id) {
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone.chains, name));
-  if (volume->id != id) {
+  if (id != 0 && volume->id != id) {
     return make_error(ErrorCode::kNotFound, "volume {} has id={}, expected id={}", quote_text(name),
                       volume->id, id);
   }
+  return volume;
+}
+
+Result<AdminOperation> attach_volume(const AdminContext& context, const std::string& name,
+                                     VolumeId id, NodeId gateway) {
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_pinned_volume(zone, name, id));
   context.catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
     proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
     spec.set_attached_gateway(std::to_underlying(gateway));
     spec.set_attachment_sequence(
         allocate_sequence(context.catalog, record, spec.attachment_sequence()));
-    spec.set_attachment_time(zone.options.get_unix_time());
   });
   const auto is_attached =
       [&context, &zone, sequence = volume->record.volume().spec().attachment_sequence(),
@@ -468,14 +485,11 @@ Result<AdminOperation> start_volume_attachment(const AdminContext& context,
                           find_named_volume(zone.chains, request.name()));
   // The name may be reused while this request waits for the gateway.
   const VolumeId id = request.volume_id() == 0 ? volume->id : VolumeId{request.volume_id()};
-  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(request.gateway()));
-  if (get_role(gateway) != Role::kGateway) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
-  }
+  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_gateway(request.gateway()));
   return [&context, &zone, name = request.name(), id, gateway,
           deadline = zone.get_time() + kGatewayDiscoveryTime,
           attachment = AdminOperation()]() mutable -> std::optional<AdminResult> {
-    // A mistyped name would fence the volume's writer in favor of nobody.
+    // A mistyped name would release the volume's owner in favor of nobody.
     if (!zone.gateways.is_known(gateway)) {
       if (zone.get_time() < deadline) {
         return std::nullopt;
@@ -486,6 +500,46 @@ Result<AdminOperation> start_volume_attachment(const AdminContext& context,
       CATENA_ASSIGN_OR_RETURN(attachment, attach_volume(context, name, id, gateway));
     }
     return attachment();
+  };
+}
+
+Result<AdminOperation> start_volume_handover(const AdminContext& context,
+                                             const admin::AttachVolumeRequest& request) {
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_pinned_volume(zone, request.name(), request.volume_id()));
+  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_gateway(request.gateway()));
+  if (!zone.catalog.is_format_3_enabled()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a handover needs every node to be upgraded; see `catena status`");
+  }
+  return [&zone, &handovers = context.handovers, name = request.name(), id = volume->id, gateway,
+          start_time = zone.get_time(),
+          reply = std::shared_ptr<const HandoverRequests::Reply>()]() mutable
+             -> std::optional<AdminResult> {
+    const Duration age = zone.get_time() - start_time;
+    reply = reply ? reply : handovers.send_request(gateway, id);
+    if (!reply && age > kGatewayDiscoveryTime) {
+      return make_error(ErrorCode::kNotFound,
+                        "{} has reported no client of volume {}; start the client first", gateway,
+                        quote_text(name));
+    }
+    if (!reply || !reply->has_value()) {
+      if (age <= kProgressTimeout) {
+        return std::nullopt;
+      }
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume {0} is handed over once {1} and its chain work; see `catena volume "
+                        "explain {0}`",
+                        name, gateway);
+    }
+    if (const std::string& error = (*reply)->error(); !error.empty()) {
+      return make_error(ErrorCode::kNotFound, "{} cannot take over volume {}: {}", gateway,
+                        quote_text(name), error);
+    }
+    admin::Response response;
+    response.mutable_handover()->set_client((*reply)->client());
+    return response;
   };
 }
 

@@ -19,6 +19,8 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
                                            const admin::UpdateVolumeRequest& request);
 Result<AdminOperation> start_volume_attachment(const AdminContext& context,
                                                const admin::AttachVolumeRequest& request);
+Result<AdminOperation> start_volume_handover(const AdminContext& context,
+                                             const admin::AttachVolumeRequest& request);
 Result<AdminOperation> confirm_witness(const AdminContext& context,
                                        const admin::ConfirmWitnessRequest& request);
 

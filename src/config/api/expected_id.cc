@@ -56,7 +56,9 @@ Result<bool> check_expected_id(const Catalog& catalog, const admin::Request& req
   }
   const std::vector<VolumeId> ids = list_target_volumes(catalog, *target);
   // An attachment checks its own volume_id.
-  if (request.has_expected_id() || request.attach_volume().volume_id() == 0) {
+  const std::uint64_t volume_id =
+      std::max(request.attach_volume().volume_id(), request.hand_over_volume().volume_id());
+  if (request.has_expected_id() || volume_id == 0) {
     for (const VolumeId id : ids) {
       CATENA_RETURN_IF_ERROR(check_holder(catalog, request, *target,
                                           catalog.get_volume(id).volume().spec().name(), id));

@@ -10,6 +10,8 @@ std::optional<RequestTarget> find_request_target(const admin::Request& request) 
       return {{.name = request.update_volume().name()}};
     case admin::Request::kAttachVolume:
       return {{.name = request.attach_volume().name()}};
+    case admin::Request::kHandOverVolume:
+      return {{.name = request.hand_over_volume().name()}};
     case admin::Request::kConfirmWitness:
       return {{.name = request.confirm_witness().name()}};
     case admin::Request::kSalvageVolume:

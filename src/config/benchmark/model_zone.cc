@@ -128,6 +128,7 @@ void ModelZone::deliver_request(std::uint32_t gateway, proto::GatewayRequest req
 
 void ModelZone::report_stalls(std::uint32_t gateway) {
   proto::GatewayRequest request;
+  request.set_max_format(to_number(kMaxFormat));
   if (!is_leader_backlogged_) {
     for (const auto& [volume, known] : stalled_volumes_[gateway]) {
       proto::StalledVolume& stall = *request.add_stalled_volumes();

@@ -58,7 +58,6 @@ void Catalog::load_volume(VolumeId id, const proto::VolumeRecord& record) {
   VolumeEntry& entry = *(volumes_[id] = std::make_unique<VolumeEntry>(record));
   update_listing(id, entry);
   const proto::VolumeSpec& spec = record.volume().spec();
-  earliest_unix_time_ = std::min(earliest_unix_time_, spec.name_history().first_use_time());
   if (record.volume().is_deleted() && !record.last_members().empty()) {
     reserved_names_[spec.name()] = {.volume = id};
   }
@@ -253,9 +252,10 @@ void Catalog::write_revocation(const std::string& identity, const std::string& t
   committer_.write(make_revocation_key(identity), record);
 }
 
-void Catalog::write_gateway(NodeId id, CommitPriority priority) {
+void Catalog::write_gateway(NodeId id, const std::string& host, CommitPriority priority) {
   proto::GatewayRecord record;
   record.set_id(std::to_underlying(id));
+  record.set_host(host);
   committer_.write(make_gateway_key(id), record, priority);
 }
 

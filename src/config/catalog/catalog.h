@@ -160,7 +160,7 @@ class Catalog {
 
   // The records that are read from `committed`.
 
-  void write_gateway(NodeId id, CommitPriority priority);
+  void write_gateway(NodeId id, const std::string& host, CommitPriority priority);
   void erase_gateway(NodeId id) { committer_.erase(make_gateway_key(id)); }
   void write_usage(const admin::TenantUsage& usage);
   void write_request(std::string_view name, const proto::RequestRecord& record);
@@ -220,8 +220,6 @@ class Catalog {
   VolumeNames volume_names_;
   absl::btree_map<std::string, NameReservation> reserved_names_;  // Of deleted volumes.
   std::map<std::string, proto::NameRecord> deleted_names_ = committed.get_deleted_names();
-  // The earliest of the last rebuild and the first uses of the names that this leader has loaded.
-  double earliest_unix_time_ = static_cast<double>(committed.get_cluster().rebuild_time());
 
   TenantStates tenants_ = load_tenants(committed);
   std::map<std::string, proto::RevocationRecord> revocations_ = committed.get_revocations();

@@ -95,17 +95,11 @@ void Catalog::assign_name(proto::VolumeSpec& spec, const std::string& name) cons
   spec.set_name(name);
   proto::NameHistory& history = *spec.mutable_name_history();
   const auto entry = deleted_names_.find(spec.name());
-  if (entry == deleted_names_.end()) {
-    history.set_first_use_time(options.get_unix_time());
-    history.set_zone_start_time(earliest_unix_time_);
-    history.set_rebuild_time(static_cast<double>(get_cluster().rebuild_time()));
-    return;
-  }
-  const proto::NameRecord& previous = entry->second;
-  history = previous.history();
-  history.set_reuse_time(options.get_unix_time());
-  if (previous.tenant() != spec.tenant() || previous.tenant_id() != spec.tenant_id()) {
-    history.set_has_other_tenant(true);
+  if (entry != deleted_names_.end()) {
+    const proto::NameRecord& previous = entry->second;
+    history.set_has_other_tenant(previous.history().has_other_tenant() ||
+                                 previous.tenant() != spec.tenant() ||
+                                 previous.tenant_id() != spec.tenant_id());
   }
 }
 

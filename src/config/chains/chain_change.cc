@@ -9,7 +9,6 @@
 #include "base/probe.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/commit_query.h"
-#include "config/chains/gateway_fences.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/salvage.h"
 #include "config/chains/stall_reports.h"
@@ -107,10 +106,6 @@ void send_phase_commands(ChainTable& chains, VolumeState& volume) {
   const ChangeCoordinator& coordinator = volume.change->coordinator;
   std::optional<proto::Prepare> prepare =
       coordinator.get_log() ? std::optional(coordinator.make_prepare()) : std::nullopt;
-  if (prepare && volume.session_version && !coordinator.get_rollback()) {
-    prepare->set_session_version(*volume.session_version);
-    prepare->set_session_version_age_ns((chains.get_time() - volume.session_version_time).count());
-  }
   const bool has_standby = !prepare && can_members_finish(chains, volume);
   for (const Participant& participant : coordinator.get_participants()) {
     if (!coordinator.is_awaited(participant)) {
@@ -239,12 +234,10 @@ void commit_activation(ChainTable& chains, VolumeState& volume) {
   }
   const std::optional<proto::Rollback> rollback = volume.change->coordinator.get_rollback();
   const std::optional<proto::DataLoss> data_loss = volume.change->data_loss;
-  const bool may_lack_writes = data_loss || !volume.change->coordinator.is_log_proven();
   volume.is_sealed = false;
   finish_change(chains, volume, volume.change->coordinator.make_decision());
   if (rollback) {
-    record_rollback(chains, volume, *rollback, may_lack_writes, data_loss);
-    advance_fence_recovery(chains, volume);
+    record_rollback(chains, volume, *rollback, data_loss);
   }
   chains.write_volume(volume, VolumeWrite::kForMembers);
 }

@@ -86,18 +86,6 @@ std::size_t ChainController::handle_reports(const ServerState& server,
   return apply_reports(chains_, server, reports);
 }
 
-void ChainController::handle_subscriptions(const proto::GatewayRequest& request) {
-  for (const auto& subscription : request.subscriptions()) {
-    if (VolumeState* volume = chains_.find_volume(subscription.volume_id())) {
-      const proto::VolumeSpec& spec = volume->record.volume().spec();
-      if (subscription.writer_generation() < spec.rollback_session_version() &&
-          subscription.writer_generation() > spec.fence().generation()) {
-        chains_.queue.push(*volume);
-      }
-    }
-  }
-}
-
 void ChainController::handle_lease_revocation_reply(const LeaseRevocation& revocation) {
   config::handle_lease_revocation_reply(chains_, revocation);
 }

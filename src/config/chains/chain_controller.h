@@ -60,8 +60,6 @@ class ChainController {
   void handle_guest_report(const proto::GuestReport& report) {
     commit_recorder_.handle_report(report);
   }
-  // Follows GatewayDirectory::answer_request.
-  void handle_subscriptions(const proto::GatewayRequest& request);
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);
   void handle_commit_query_reply(NodeId gateway, const CommitQuery& reply);
 

@@ -149,7 +149,7 @@ void adopt_decision(ChainTable& chains, VolumeState& volume) {
     rollback.set_epoch(decision->epoch());
     rollback.set_previous_epoch(decision->previous_epoch());
     rollback.set_last_index(decision->base_index());
-    record_rollback(chains, volume, rollback, /*may_lack_writes=*/false, std::nullopt);
+    record_rollback(chains, volume, rollback, std::nullopt);
     chains.write_volume(volume, VolumeWrite::kForMembers);
     return;
   }

@@ -9,7 +9,6 @@
 
 #include "base/probe.h"
 #include "config/chains/chain_planner.h"
-#include "config/chains/gateway_fences.h"
 #include "config/chains/rebuild_blocker.h"
 #include "wire/rollback.h"
 
@@ -195,7 +194,7 @@ proto::DataLoss make_data_loss(const ChainTable& chains, proto::DataLoss::Cause 
 }
 
 void record_rollback(ChainTable& chains, VolumeState& volume, const proto::Rollback& rollback,
-                     bool may_lack_writes, const std::optional<proto::DataLoss>& data_loss) {
+                     const std::optional<proto::DataLoss>& data_loss) {
   count_probe("config.rollback_recorded");
   chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& entry) {
     proto::Volume& record = *entry.mutable_volume();
@@ -209,7 +208,6 @@ void record_rollback(ChainTable& chains, VolumeState& volume, const proto::Rollb
       set_data_loss(record, *data_loss);
     }
   });
-  start_fence_recovery(chains, volume, may_lack_writes);
 }
 
 void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId server,

@@ -24,7 +24,7 @@ proto::DataLoss make_data_loss(const ChainTable& chains, proto::DataLoss::Cause 
 
 // Adds the rollback of the change that has just finished to the record. The caller writes it.
 void record_rollback(ChainTable& chains, VolumeState& volume, const proto::Rollback& rollback,
-                     bool may_lack_writes, const std::optional<proto::DataLoss>& data_loss);
+                     const std::optional<proto::DataLoss>& data_loss);
 
 // Updates the record if the `status` of `server` shows a rollback or a loss that the record lacks.
 void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId server,

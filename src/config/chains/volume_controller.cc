@@ -8,7 +8,6 @@
 #include "config/chains/chain_change.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/delegated_change.h"
-#include "config/chains/gateway_fences.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/urgent_change.h"
 
@@ -274,7 +273,6 @@ void evaluate_chain(ChainTable& chains, VolumeState& volume) {
     return;
   }
   deliver_record(chains, volume);
-  advance_fence_recovery(chains, volume);
   if (chains.get_time() < volume.retry_time) {
     chains.queue.push_at(volume, volume.retry_time);
   }

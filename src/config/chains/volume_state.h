@@ -97,10 +97,12 @@ struct VolumeState {
 
   std::pair<Epoch, LogIndex> session_position;  // Of the replica that reported `session_gateways`.
   absl::InlinedVector<NodeId, 2> session_gateways;
-  bool has_evicted_client = false;               // See ReplicaStatus.
-  std::optional<std::uint32_t> session_version;  // Absent until a replica has reported.
-  TimePoint session_version_time;                // Of its first report.
-  bool is_session_version_undated = false;       // That was the first report to this leader.
+  NodeId owner_gateway = NodeId::kNone;  // None without an owner.
+  std::uint32_t owner_process_id = 0;
+  std::uint64_t written_bytes = 0;
+  std::uint64_t attachment_sequence = 0;
+  // When one of those two was last seen to change, which outdates the clients that only read.
+  TimePoint outdating_time = kDistantPast;
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};

@@ -15,18 +15,26 @@ constexpr std::size_t kMaxListingScanCount = 4096;
 }  // namespace
 
 std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::GatewayRequest& request,
-                                             bool is_leadership_unconfirmed,
-                                             LookupAnnotator annotate_answer) {
+                                             bool is_leader, bool is_leadership_unconfirmed) {
   Gateway& entry = gateways_[gateway];
   if (entry.subscription_id == 0) {
     entry.subscription_id = loop_.get_random() | 1U;
-    known_gateways_.insert(strip_shard(gateway));
+    known_gateways_.try_emplace(strip_shard(gateway));
+  }
+  if (!request.guest_report().host().empty()) {
+    known_gateways_[strip_shard(gateway)] = request.guest_report().host();
   }
   Update update;
   apply_subscriptions(gateway, request, update);
   entry.shard_count = request.shard_count();
   if (request.complete_subscription_id() == entry.subscription_id) {
     entry.report_time = loop_.get_time();
+    const NodeId last_shard = make_node_id(Role::kGateway, get_number(gateway),
+                                           std::clamp(entry.shard_count, 1U, kMaxShardCount) - 1);
+    std::erase_if(lost_shards_, [&](const auto& lost) {
+      return lost.first == gateway ||
+             (strip_shard(lost.first) == strip_shard(gateway) && lost.first > last_shard);
+    });
   }
   for (const std::string& name : request.lookup_names()) {
     const auto named = state_.get_volume_names().find(name);
@@ -35,8 +43,17 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
         state_.find_volume(named->second)->volume().epoch() == 0) {
       update.message.add_unknown_names(name);
     } else {
-      add_volume(gateway, named->second, 0, update, annotate_answer);
+      add_volume(gateway, named->second, 0, update);
     }
+  }
+  for (const std::uint32_t id : request.host_queries()) {
+    if (std::string host = find_host(NodeId{id}); !host.empty()) {
+      (*update.message.mutable_gateway_hosts())[id] = std::move(host);
+    }
+  }
+  if (first_volume_time_ || (is_leader && is_zone_unused())) {
+    const TimePoint now = loop_.get_time();
+    update.message.set_first_volume_age_ns((now - first_volume_time_.value_or(now)).count());
   }
   const std::size_t listed_count =
       request.has_listing() ? add_listing(request.listing(), update.message) : 0;
@@ -65,7 +82,6 @@ void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayR
   for (const auto& subscription : request.subscriptions()) {
     Subscriber& subscriber = subscribe(gateway, subscription.volume_id());
     subscriber.expects_client = subscription.expects_client();
-    subscriber.writer_generation = subscription.writer_generation();
     add_volume(gateway, subscription.volume_id(), subscription.revision(), update);
   }
   for (const VolumeId volume : request.attached_volume_ids()) {
@@ -84,6 +100,13 @@ void GatewayDirectory::reject_request(NodeId gateway, std::uint64_t request_id,
 void GatewayDirectory::remove_gateway(NodeId gateway) {
   if (const auto entry = gateways_.extract(gateway)) {
     for (const VolumeId volume : entry.mapped().volumes) {
+      const auto& subscriber =
+          *std::ranges::find(subscribers_[volume], gateway, &Subscriber::gateway);
+      if (subscriber.is_attached || subscriber.expects_client) {
+        LostShard& lost = lost_shards_[gateway];
+        lost.time = loop_.get_time();
+        lost.volumes.insert(volume);
+      }
       unsubscribe(gateway, volume);
     }
   }
@@ -126,10 +149,16 @@ void GatewayDirectory::publish_missing_volumes() {
   publish_changes(missing);
 }
 
+bool GatewayDirectory::is_zone_unused() const {
+  const proto::ClusterRecord& cluster = state_.get_cluster();
+  return !is_store_empty(cluster) && cluster.last_volume_id() == 0 && cluster.rebuild_time() == 0;
+}
+
 void GatewayDirectory::publish_leader(NodeId leader) {
   if (std::exchange(leader_, leader) == leader) {
     return;
   }
+  lost_shards_.clear();  // They may only have moved to the leader.
   for (const auto& [id, gateway] : gateways_) {
     Update update;
     send_update(id, update);
@@ -158,6 +187,38 @@ std::vector<NodeId> GatewayDirectory::list_subscribers(VolumeId volume,
   return attached;
 }
 
+std::vector<NodeId> GatewayDirectory::list_lost_gateways(VolumeId volume, TimePoint time) const {
+  std::vector<NodeId> gateways;
+  for (const auto& [shard, lost] : lost_shards_) {
+    if (lost.time >= time && lost.volumes.contains(volume) &&
+        state_.get_gateways().contains(strip_shard(shard))) {
+      gateways.push_back(strip_shard(shard));
+    }
+  }
+  return gateways;
+}
+
+std::string GatewayDirectory::find_host(NodeId gateway) const {
+  if (const auto known = known_gateways_.find(gateway);
+      known != known_gateways_.end() && !known->second.empty()) {
+    return known->second;
+  }
+  const auto record = state_.get_gateways().find(gateway);
+  return record == state_.get_gateways().end() ? "" : record->second.host();
+}
+
+std::optional<NodeId> GatewayDirectory::find_client_shard(NodeId gateway, VolumeId volume) const {
+  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+    for (const Subscriber& subscriber : entry->second) {
+      if (strip_shard(subscriber.gateway) == gateway &&
+          (subscriber.is_attached || subscriber.expects_client)) {
+        return subscriber.gateway;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<NodeId> GatewayDirectory::list_subscribed_shards(VolumeId volume) const {
   std::vector<NodeId> shards;
   if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
@@ -177,12 +238,6 @@ std::uint32_t GatewayDirectory::count_shards(NodeId gateway) const {
     }
   }
   return shard_count;
-}
-
-bool GatewayDirectory::has_outdated_gateway() const {
-  return std::ranges::any_of(gateways_, [](const auto& entry) {
-    return entry.second.subscription_id != 0 && entry.second.shard_count == 0;
-  });
 }
 
 std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) const {
@@ -211,18 +266,6 @@ std::vector<NodeId> GatewayDirectory::list_gateways_behind(
   return unreported;
 }
 
-std::uint32_t GatewayDirectory::get_writer_generation(VolumeId volume, std::uint32_t limit) const {
-  std::uint32_t generation = 0;
-  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
-    for (const Subscriber& subscriber : entry->second) {
-      if (subscriber.writer_generation < limit) {
-        generation = std::max(generation, subscriber.writer_generation);
-      }
-    }
-  }
-  return generation;
-}
-
 GatewayDirectory::Subscriber& GatewayDirectory::subscribe(NodeId gateway, VolumeId volume) {
   auto& subscribers = subscribers_[volume];
   if (gateways_[gateway].volumes.insert(volume).second) {
@@ -240,7 +283,7 @@ void GatewayDirectory::unsubscribe(NodeId gateway, VolumeId volume) {
 }
 
 void GatewayDirectory::add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision,
-                                  Update& update, std::optional<LookupAnnotator> annotate_answer) {
+                                  Update& update) {
   if (update.volume_count >= kMaxVolumesPerUpdate) {
     Update part{.volume_bytes = std::exchange(update.volume_bytes, {})};
     update.volume_count = 0;
@@ -251,11 +294,7 @@ void GatewayDirectory::add_volume(NodeId gateway, VolumeId volume, std::uint64_t
     ++update.volume_count;
   };
   if (const proto::VolumeRecord* record = state_.find_volume(volume)) {
-    if (annotate_answer) {
-      proto::Volume answer = record->volume();
-      (*annotate_answer)(answer);
-      append_volume(answer);
-    } else if (record->volume().revision() > known_revision) {
+    if (record->volume().revision() > known_revision) {
       append_volume(record->volume());
     }
   } else if (state_.is_purged(volume)) {

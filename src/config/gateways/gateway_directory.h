@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,12 +24,9 @@ class GatewayDirectory {
   GatewayDirectory(EventLoop& loop, Transport& transport, const MetadataState& state)
       : loop_(loop), transport_(transport), state_(state) {}
 
-  // Adds the fields that only the answer to a lookup has.
-  using LookupAnnotator = absl::FunctionRef<void(proto::Volume&)>;
-
   // Returns the number of records that it read.
-  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request,
-                             bool is_leadership_unconfirmed, LookupAnnotator annotate_answer);
+  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request, bool is_leader,
+                             bool is_leadership_unconfirmed);
   void reject_request(NodeId gateway, std::uint64_t request_id, Duration retry_after);
   void remove_gateway(NodeId gateway);
 
@@ -36,6 +34,10 @@ class GatewayDirectory {
   void publish_changes(std::span<const VolumeId> volumes);
   // Tells subscribers about the deleted volumes whose records this replica never had.
   void publish_missing_volumes();
+  // Returns whether the zone has never had a volume. An empty store may have lost one.
+  [[nodiscard]] bool is_zone_unused() const;
+  // This replica, as the leader, has just committed the zone's first volume.
+  void mark_first_volume() { first_volume_time_ = loop_.get_time(); }
   void publish_leader(NodeId leader);
   // Each gateway learns of it with its next update.
   void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
@@ -45,20 +47,22 @@ class GatewayDirectory {
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
   // Returns at least 1.
   [[nodiscard]] std::uint32_t count_shards(NodeId gateway) const;
-  // Returns whether a gateway of version 0.2.0 is connected.
-  [[nodiscard]] bool has_outdated_gateway() const;
   // Returns the gateways that have an NBD client of `volume`, without their shards.
   [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
   // The same for a client that has lost its connection and may return.
   [[nodiscard]] std::vector<NodeId> list_expecting_gateways(VolumeId volume) const;
+  // Returns the gateways that had a client of either kind when their connection closed at `time` or
+  // later, and have not reported since.
+  [[nodiscard]] std::vector<NodeId> list_lost_gateways(VolumeId volume, TimePoint time) const;
+  // Returns an empty name if the gateway has reported none.
+  [[nodiscard]] std::string find_host(NodeId gateway) const;
+  // Returns the shard of `gateway` that has a client of either kind.
+  [[nodiscard]] std::optional<NodeId> find_client_shard(NodeId gateway, VolumeId volume) const;
   [[nodiscard]] std::vector<NodeId> list_subscribed_shards(VolumeId volume) const;
   // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
   [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
   // Returns those that have not reported credentials of `revision` or later.
   [[nodiscard]] std::vector<NodeId> list_outdated_gateways(std::uint64_t revision) const;
-  // Returns the highest session generation below `limit` with which a connected gateway has last
-  // written `volume`.
-  [[nodiscard]] std::uint32_t get_writer_generation(VolumeId volume, std::uint32_t limit) const;
 
  private:
   struct Gateway {
@@ -71,9 +75,13 @@ class GatewayDirectory {
   };
   struct Subscriber {
     NodeId gateway;
-    std::uint32_t writer_generation = 0;
     bool is_attached = false;
     bool expects_client = false;
+  };
+
+  struct LostShard {
+    TimePoint time;
+    absl::btree_set<VolumeId> volumes;  // That had a client.
   };
 
   // A GatewayUpdate whose `volumes` are serialized as they are added, which saves their copies.
@@ -91,8 +99,7 @@ class GatewayDirectory {
   Subscriber& subscribe(NodeId gateway, VolumeId volume);
   void unsubscribe(NodeId gateway, VolumeId volume);
   void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request, Update& update);
-  void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision, Update& update,
-                  std::optional<LookupAnnotator> annotate_answer = std::nullopt);
+  void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision, Update& update);
   std::size_t add_listing(const proto::GatewayRequest::Listing& listing,
                           proto::GatewayUpdate& update) const;
   void add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const;
@@ -104,9 +111,11 @@ class GatewayDirectory {
   NodeId leader_ = NodeId::kNone;
   bool is_backlogged_ = false;
   Duration activity_interval_{};
+  std::optional<TimePoint> first_volume_time_;
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;
-  absl::btree_set<NodeId> known_gateways_;
+  std::map<NodeId, LostShard> lost_shards_;       // Since the last change of the leader.
+  std::map<NodeId, std::string> known_gateways_;  // With their host names.
   absl::flat_hash_map<VolumeId, absl::InlinedVector<Subscriber, 2>> subscribers_;
 };
 

@@ -63,8 +63,12 @@ void GatewayRegistry::handle_tick() {
 
 void GatewayRegistry::write_new_gateways() {
   for (const auto& [id, gateway] : guests_.gateways) {
-    if (!catalog_.committed.get_gateways().contains(id) && gateway.contact_time != kDistantPast) {
-      catalog_.write_gateway(id, CommitPriority::kBackground);
+    const auto& records = catalog_.committed.get_gateways();
+    const auto record = records.find(id);
+    if (gateway.contact_time != kDistantPast &&
+        (record == records.end() ||
+         (!gateway.host.empty() && gateway.host != record->second.host()))) {
+      catalog_.write_gateway(id, gateway.host, CommitPriority::kBackground);
     }
   }
 }

@@ -18,6 +18,16 @@ void add_incident(GuestMonitor::Incidents& incidents, VolumeId volume, NodeId ga
   }
 }
 
+void update_wait(GuestMonitor::Incidents& waits, VolumeId id, NodeId gateway, Duration wait,
+                 TimePoint now) {
+  if (wait > 0ns) {
+    waits[id] = {gateway, now, static_cast<std::uint64_t>(wait / 1s)};
+  } else if (const auto entry = waits.find(id);
+             entry != waits.end() && entry->second.gateway == gateway) {
+    waits.erase(entry);
+  }
+}
+
 }  // namespace
 
 LoadMetrics get_load_metrics(const admin::IoStatistics& io) {
@@ -37,6 +47,9 @@ void GuestMonitor::record_contact(NodeId gateway, const proto::GuestReport& repo
   for (const std::string& identity : report.refused_identities()) {
     entry.refusal_times[identity] = now;
   }
+  if (!report.host().empty()) {
+    entry.host = report.host();
+  }
   if (report.certificate_expiry_time() != 0) {
     entry.certificate_expiry_time = report.certificate_expiry_time();
   }
@@ -48,12 +61,8 @@ void GuestMonitor::add_activity(NodeId gateway, const proto::Volume& volume,
   add_incident(no_space_errors, id, gateway, activity.errors().no_space(), now);
   add_incident(io_errors, id, gateway, activity.errors().io(), now);
   add_incident(fenced_errors, id, gateway, activity.errors().fenced(), now);
-  if (const Duration wait(activity.waiting_ns()); wait > 0ns) {
-    stalls[id] = {gateway, now, static_cast<std::uint64_t>(wait / 1s)};
-  } else if (const auto stall = stalls.find(id);
-             stall != stalls.end() && stall->second.gateway == gateway) {
-    stalls.erase(stall);
-  }
+  update_wait(stalls, id, gateway, Duration(activity.waiting_ns()), now);
+  update_wait(holds, id, gateway, Duration(activity.held_ns()), now);
 
   Tenant& tenant = tenants[volume.spec().tenant()];
   tenant.unbilled.read_count += count_requests(activity.reads());
@@ -105,6 +114,7 @@ void GuestMonitor::expire_reports(TimePoint now) {
         apply_report(report, -1);
         gateways[report.gateway].interrupted_volumes.insert(id);  // Until its next contact.
         stalls.erase(id);
+        update_wait(holds, id, report.gateway, 0ns, now);
       }
       return report.expiry_time <= now;
     });

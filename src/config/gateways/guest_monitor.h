@@ -61,6 +61,7 @@ class GuestMonitor {
   struct Gateway {
     TimePoint contact_time = kDistantPast;
     absl::btree_set<NodeId> reported_shards;  // Not every contact includes a report.
+    std::string host;
     double certificate_expiry_time = 0;
     std::map<std::string, TimePoint> refusal_times;  // By identity, within kIncidentLifetime.
     absl::btree_set<VolumeId> interrupted_volumes;   // Were active when it fell silent.
@@ -87,6 +88,7 @@ class GuestMonitor {
   Incidents io_errors;
   Incidents fenced_errors;
   Incidents stalls;  // `count` is the wait in seconds. Ends with the next report without one.
+  Incidents holds;   // The same for the writes that wait for another owner.
   std::deque<admin::ActivitySample> history;  // One for each second of the last hour.
 
  private:

@@ -36,7 +36,6 @@ void merge_counters(const proto::VolumeSpec& missed, proto::VolumeSpec& spec) {
   if (missed.attachment_sequence() > spec.attachment_sequence()) {
     spec.set_attachment_sequence(missed.attachment_sequence());
     spec.set_attached_gateway(missed.attached_gateway());
-    spec.set_attachment_time(missed.attachment_time());
   }
 }
 

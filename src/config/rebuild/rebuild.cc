@@ -298,7 +298,7 @@ void Rebuild::write_servers() {
 // A gateway that is down cannot add its own record, and its guests wait.
 void Rebuild::write_gateways() {
   for (const std::uint32_t id : session_gateways_) {
-    catalog_.write_gateway(NodeId{id}, CommitPriority::kPrompt);
+    catalog_.write_gateway(NodeId{id}, /*host=*/"", CommitPriority::kPrompt);
   }
 }
 

@@ -228,6 +228,9 @@ admin::VolumeInfo describe_live_volume(const ZoneView& zone, const proto::Volume
   for (const NodeId gateway : list_attached_gateways(zone.chains, volume)) {
     info.add_attached_gateways(format_node_id(gateway));
   }
+  if (volume.owner_gateway != NodeId::kNone) {
+    *info.mutable_owner() = describe_owner(zone.chains, volume);
+  }
   info.set_health(std::string(get_health(zone, volume)));
   info.set_copy_count(count_copies(zone, volume));
   add_damaged_ranges(zone, volume, info);
@@ -346,7 +349,6 @@ AdminResult show_volume(const ZoneView& zone, const admin::VolumeName& request) 
                           find_volume_id(zone.committed.get_volume_names(), request.name()));
   admin::Response response;
   *response.mutable_volume() = report_volume(zone, id);
-  response.set_accepts_start_ids(!zone.gateways.has_outdated_gateway());
   return response;
 }
 

@@ -6,7 +6,6 @@
 
 #include "base/units.h"
 #include "config/chains/attachments.h"
-#include "config/chains/gateway_fences.h"
 #include "config/common/admin_operation.h"
 
 namespace catena::config {
@@ -45,8 +44,13 @@ constexpr auto kIncidentKinds = std::to_array<IncidentKind>({
      "{0} request{2} just failed with EIO on {1}",
      "The blocks are damaged on every copy, or the volume was deleted; restore them from a backup"},
     {&GuestMonitor::fenced_errors, "guest_fenced", Severity::kWarning,
-     "{0} write{2} just failed with EPERM on {1}, because the writer is fenced",
-     "Stop the virtual machine that should not run"},
+     "{0} write{2} just failed with EPERM on {1}, because the client is outdated or another "
+     "one owns the volume",
+     "Stop the client that should not run; `catena volume show` names the owner"},
+    {&GuestMonitor::holds, "guest_write_held", Severity::kWarning,
+     "a write has waited for {} s on {}, because another client owns the volume",
+     "Stop the client that should not run; an owner on a "
+     "lost host is released after 30 s"},
 });
 
 // Covers all incidents of `kind`, or with `only_volume` that volume's.
@@ -62,14 +66,21 @@ void add_incident_problem(const ZoneView& zone, const IncidentKind& kind, Volume
   absl::btree_set<NodeId> gateways;
   std::uint64_t count = 0;
   for (const auto& [id, incident] : std::ranges::subrange(begin, end)) {
-    count = kind.incidents == &GuestMonitor::stalls ? std::max(count, incident.count)
-                                                    : count + incident.count;
+    count = kind.incidents == &GuestMonitor::stalls || kind.incidents == &GuestMonitor::holds
+                ? std::max(count, incident.count)
+                : count + incident.count;
     gateways.insert(incident.gateway);
     problem.volumes.push_back(id);
   }
   problem.nodes.assign(gateways.begin(), gateways.end());
   problem.reason = fmt::format(fmt::runtime(kind.reason), count, format_nodes(problem.nodes),
                                count == 1 ? "" : "s");
+  if (const VolumeState* volume = zone.find_volume(begin->first);
+      kind.incidents == &GuestMonitor::holds && volume != nullptr &&
+      volume->owner_gateway != NodeId::kNone) {
+    problem.reason += fmt::format("; the owner of {} is {}", volume->record.volume().spec().name(),
+                                  describe_owner(zone.chains, *volume).description());
+  }
   problems.push_back(std::move(problem));
 }
 
@@ -138,33 +149,6 @@ void add_unknown_gateway_problem(const ZoneView& zone, std::vector<Problem>& pro
          .reason = fmt::format("the new config leader has no report yet on the guests of {}",
                                format_nodes(gateways)),
          .nodes = gateways});
-  }
-}
-
-// Describes the first volume whose writes wait after a rollback, or only `only_volume`.
-void add_unknown_fence_problem(const ZoneView& zone, VolumeId only_volume,
-                               std::vector<Problem>& problems) {
-  for (const auto& [id, incident] : zone.guests.stalls) {
-    const VolumeState* volume =
-        only_volume == 0 || id == only_volume ? zone.find_volume(id) : nullptr;
-    if (volume == nullptr) {
-      continue;
-    }
-    if (const std::vector<NodeId> gateways = list_awaited_gateways(zone.chains, *volume);
-        !gateways.empty()) {
-      problems.push_back(
-          {.kind = "fence_unknown",
-           .severity = Severity::kCritical,
-           .reason = fmt::format("writes wait, because a client on {} may have fenced their client "
-                                 "before the volume returned to an older state",
-                                 format_nodes(gateways)),
-           .action = fmt::format("Start {}, or choose the writer with `catena volume attach {} {}`",
-                                 format_nodes(gateways), volume->record.volume().spec().name(),
-                                 incident.gateway),
-           .nodes = gateways,
-           .volumes = {id}});
-      return;
-    }
   }
 }
 
@@ -403,7 +387,6 @@ std::vector<Problem> list_guest_problems(const ZoneView& zone) {
   std::vector<Problem> problems;
   add_gateway_problem(zone, 0, problems);
   add_unknown_gateway_problem(zone, problems);
-  add_unknown_fence_problem(zone, 0, problems);
   for (const IncidentKind& kind : kIncidentKinds) {
     add_incident_problem(zone, kind, 0, problems);
   }
@@ -418,7 +401,6 @@ std::vector<Problem> list_guest_problems(const ZoneView& zone) {
 std::vector<Problem> explain_guest_io(const ZoneView& zone, const VolumeState& volume) {
   std::vector<Problem> problems;
   add_gateway_problem(zone, volume.id, problems);
-  add_unknown_fence_problem(zone, volume.id, problems);
   for (const IncidentKind& kind : kIncidentKinds) {
     add_incident_problem(zone, kind, volume.id, problems);
   }

@@ -4,13 +4,13 @@
 
 #include "health/probe_messages.h"
 #include "wire/codec.h"
+#include "wire/write_codec.h"
 
 namespace catena {
 namespace {
 
 constexpr NodeId kLeader = make_node_id(Role::kConfig, 0);
 constexpr NodeId kGateway = make_node_id(Role::kGateway, 0);
-constexpr std::uint64_t kSessionToken = 77;
 
 std::string get_address(std::uint32_t server) {
   return format_node_id(ScriptedChain::get_node(server));
@@ -259,12 +259,55 @@ proto::GrantReport ScriptedChain::run_grant(std::uint32_t source, std::uint32_t 
       .grants(0);
 }
 
-void ScriptedChain::open_session() {
-  const WriteRequest request{.volume = kVolume,
-                             .session_token = kSessionToken,
-                             .gateway = kGateway,
-                             .operation = Operation::kOpenSession};
-  CATENA_CHECK(send_write(request, 0, members_.front()) == ReplyStatus::kOk, "epoch={}", epoch_);
+std::optional<proto::OwnershipReply> ScriptedChain::send_ownership_request(
+    proto::OwnershipRequest request, std::uint32_t server) {
+  request.set_volume_id(kVolume);
+  request.set_epoch(epoch_);
+  request.set_gateway(std::to_underlying(kGateway));
+  request.set_request_id(++ownership_request_count_);
+  send_protobuf(gateway_.get_transport(), get_node(server), Lane::kData,
+                MessageType::kOwnershipRequest, request);
+  while (const auto body = receive(server, MessageType::kOwnershipReply)) {
+    if (auto reply = parse_protobuf<proto::OwnershipReply>(*body);
+        reply->request_id() == request.request_id()) {
+      return reply;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<SessionReply> ScriptedChain::send_session_request(SessionRequest request,
+                                                                std::uint32_t server) {
+  request.volume = kVolume;
+  request.epoch = epoch_;
+  request.gateway = kGateway;
+  mailbox_.messages[{get_node(server), MessageType::kVersion2Reply}].clear();
+  catena::send_session_request(gateway_.get_transport(), get_node(server), request);
+  const auto body = receive(server, MessageType::kVersion2Reply);
+  return body ? parse_session_reply(MessageType::kVersion2Reply, *body) : std::nullopt;
+}
+
+void ScriptedChain::acquire_volume() {
+  proto::OwnershipRequest request;
+  request.set_operation(proto::OwnershipRequest::OPEN);
+  const proto::OwnershipReply opened = send_ownership_request(request, members_.front()).value();
+  request.set_operation(proto::OwnershipRequest::ACQUIRE);
+  request.set_client_number(opened.client_number());
+  request.set_table_version(opened.table_version());
+  request.set_first_access_index(opened.commit_index());
+  request.set_session_token(kSessionToken);
+  acquire_index_ = send_ownership_request(request, members_.front()).value().acquire_index();
+  CATENA_CHECK(acquire_index_ != 0, "epoch={}", epoch_);
+}
+
+std::optional<proto::OwnerQuery> ScriptedChain::receive_owner_query(std::uint32_t server) {
+  const auto body = receive(server, MessageType::kOwnerQuery);
+  return body ? parse_protobuf<proto::OwnerQuery>(*body) : std::nullopt;
+}
+
+void ScriptedChain::send_owner_answer(const proto::OwnerQuery& answer, std::uint32_t server) {
+  send_protobuf(gateway_.get_transport(), get_node(server), Lane::kData,
+                MessageType::kOwnerQueryReply, answer);
 }
 
 WriteRequest ScriptedChain::make_request(Operation operation, std::uint64_t offset,
@@ -272,6 +315,7 @@ WriteRequest ScriptedChain::make_request(Operation operation, std::uint64_t offs
   ++request_count_;
   return {.volume = kVolume,
           .session_token = kSessionToken,
+          .acquire_index = acquire_index_,
           .request_number = request_count_,
           .watermark = request_count_ - std::min<std::uint64_t>(request_count_, 16),
           .offset = offset,
@@ -286,11 +330,13 @@ std::optional<ReplyStatus> ScriptedChain::send_write(WriteRequest request, char 
   request.reply_server = get_node(server);
   const std::string data(request.operation == Operation::kWrite ? request.length : 0, fill);
   const BlockData blocks = BlockData::compute_checksums(Buffer::copy_from(to_bytes(data)));
-  mailbox_.messages[{get_node(server), MessageType::kWriteReply}].clear();
-  gateway_.get_transport().send(get_node(server), Lane::kData, MessageType::kWriteRequest,
-                                get_object_bytes(request), blocks.checksums, blocks.data);
-  while (auto body = receive(server, MessageType::kWriteReply)) {
-    if (const WriteReply reply = body->take_value<WriteReply>().value();
+  const MessageType type =
+      request.is_version_2 != 0 ? MessageType::kVersion2Reply : MessageType::kWriteReply;
+  mailbox_.messages[{get_node(server), type}].clear();
+  send_write_request(gateway_.get_transport(), get_node(server), request, blocks.checksums,
+                     blocks.data);
+  while (const auto body = receive(server, type)) {
+    if (const WriteReply reply = parse_write_reply(type, *body).value();
         reply.request_number == request.request_number) {
       last_contention_ = reply.contention;
       return reply.status;

@@ -10,6 +10,8 @@
 #include "storage/storage_server.h"
 #include "store/open.h"
 #include "store/testing/memory_disk.h"
+#include "wire/ownership.pb.h"
+#include "wire/session_messages.h"
 
 namespace catena {
 
@@ -20,6 +22,7 @@ class ScriptedChain {
  public:
   static constexpr VolumeId kVolume = 1;
   static constexpr std::uint64_t kCapacityBlocks = 1000;
+  static constexpr std::uint64_t kSessionToken = 77;
 
   explicit ScriptedChain(std::uint32_t server_count);
 
@@ -56,7 +59,15 @@ class ScriptedChain {
   void declare_unrepairable(IntervalSet blocks) { unrepairable_blocks_ = std::move(blocks); }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 
-  void open_session();
+  // Each sends `request` in the current epoch.
+  std::optional<proto::OwnershipReply> send_ownership_request(proto::OwnershipRequest request,
+                                                              std::uint32_t server);
+  std::optional<SessionReply> send_session_request(SessionRequest request, std::uint32_t server);
+  // Makes a new client the owner, whose writes make_request then returns.
+  void acquire_volume();
+  // Returns the next query that `server` has sent to the gateway.
+  std::optional<proto::OwnerQuery> receive_owner_query(std::uint32_t server);
+  void send_owner_answer(const proto::OwnerQuery& answer, std::uint32_t server);
   // Returns a request with the next number.
   WriteRequest make_request(Operation operation, std::uint64_t offset, std::uint64_t length);
   // Sends `request` in the current epoch, with a payload that is filled with `fill`.
@@ -112,7 +123,9 @@ class ScriptedChain {
   std::vector<std::uint32_t> members_;
   std::map<std::uint32_t, proto::RetainedReplica> retained_;
   Rollbacks rollbacks_;
+  LogIndex acquire_index_ = 0;
   std::uint64_t request_count_ = 0;
+  std::uint64_t ownership_request_count_ = 0;
   std::uint64_t grant_count_ = 0;
   IntervalSet unrepairable_blocks_;
   std::uint64_t read_count_ = 0;

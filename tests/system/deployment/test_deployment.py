@@ -241,7 +241,8 @@ def test_issued_certificate_opens_the_tenants_volume(cluster, work_directory):
 
     handle = nbd.NBD()
     handle.set_tls_certificates(str(work_directory / "tls"))
-    handle.connect_uri(f"nbds://{cluster.get_node('gateway-1')['nbd_tls_address']}/data")
+    address = cluster.get_node("gateway-1")["nbd_tls_address"]
+    handle.connect_uri(f"nbds://{address}/{cluster.get_pinned_name('data')}")
     assert handle.get_size() == 1024 * MIB
     arguments = cluster.run_json("volume", "qemu-args", "data", "--tls-dir", work_directory / "tls")
     write_block_with_qemu(arguments, 7)

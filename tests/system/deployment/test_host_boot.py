@@ -11,6 +11,7 @@ import pytest
 
 from cluster import CATENA, REPOSITORY, TIMEOUT_SECONDS, run_program
 from guest_image import copy_files, get_kernel, pack_initramfs
+from virtual_machine import KERNEL_ARGUMENTS
 
 pytestmark = pytest.mark.host_environment
 
@@ -107,7 +108,7 @@ def test_libvirt_starts_after_the_gateway_and_guests_stop_before_any_node(work_d
         "qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-m", "768M", "-nodefaults",
         "-display", "none", "-no-reboot", "-serial", "stdio", "-kernel", get_kernel(),
         "-initrd", build_host_image(work_directory, services),
-        "-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check",
+        "-append", KERNEL_ARGUMENTS,
         stdin=subprocess.DEVNULL, errors="replace").stdout
     events = ["stop:guest", *(f"{action}:{service}"
                               for action in ("start", "stop") for service in services)]

@@ -43,7 +43,7 @@ def test_fio_writer_job_progresses_beside_sequential_reader_job(cluster, reader_
 
 @pytest.mark.parametrize("reader_identity", ["host", "backup"], ids=["trigger", "control"])
 def test_tls_vm_writes_while_nbdcopy_reads_from_same_host(cluster, reader_identity):
-    """nbdcopy reads the volume over TLS, and a VM with the same credential and address starts.
+    """nbdcopy reads the volume over TLS, and a VM with the same credential starts.
 
     The bandwidth limit only keeps the copy of the small volume running for 32 s. The control uses
     another credential for nbdcopy.
@@ -58,10 +58,10 @@ def test_tls_vm_writes_while_nbdcopy_reads_from_same_host(cluster, reader_identi
     cluster.run_command("volume", "resize", "v", "--size", "1G")
     cluster.run_command("volume", "update", "v", "--bandwidth-limit", "32M")
     tls_options = ("--tls-dir", cluster.directory / "host", "--psk-identity", "host")
-    server = parse_qemu_arguments(cluster.get_qemu_arguments("v", "gateway-1", *tls_options))[1][
-        "server"]
+    address = cluster.get_node("gateway-1")["nbd_tls_address"]
     reader = subprocess.Popen(
-        ["nbdcopy", "--no-extents", f"nbds://{reader_identity}@{server['host']}:{server['port']}/v"
+        ["nbdcopy", "--no-extents", f"nbds://{reader_identity}@{address}/"
+         f"{cluster.get_pinned_name('v')}"
          f"?tls-psk-file={cluster.directory / reader_identity}/keys.psk", "null:"])
     cluster.exit_stack.callback(reader.wait)
     cluster.exit_stack.callback(reader.kill)

@@ -1,72 +1,21 @@
 """The XML of `catena volume qemu-args --libvirt`, in two libvirt daemons that act as two hosts."""
 
-import json
-import os
-import subprocess
-import uuid
 from xml.etree import ElementTree
 
 import pytest
 
-from cluster import GIB, run_program, wait_until
+from cluster import GIB, wait_until
 
 pytestmark = pytest.mark.host_environment
 
 
-class LibvirtHost:
-    """An unprivileged libvirtd with all of its files in `directory`."""
-
-    def __init__(self, directory, tls_directory):
-        (directory / "libvirt").mkdir(parents=True)
-        (directory / "libvirt/libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
-        (directory / "libvirt/qemu.conf").write_text(
-            f'stdio_handler = "file"\nnbd_tls_x509_cert_dir = "{tls_directory}"\n')
-        self.directory = directory
-        self.uri = f"qemu+unix:///session?socket={directory}/libvirt/libvirt-sock"
-        environment = {name: str(directory) for name in (
-            "HOME", "XDG_CONFIG_HOME", "XDG_CACHE_HOME", "XDG_RUNTIME_DIR")}
-        # As root, libvirtd would use the system's directories.
-        prefix = ["unshare", "--map-user=65534", "--map-group=65534"] if os.geteuid() == 0 else []
-        self.process = subprocess.Popen([*prefix, "/usr/sbin/libvirtd"],
-                                        env={**environment, "PATH": os.environ["PATH"]})
-
-    def run(self, *arguments, **options):
-        return run_program("virsh", "--connect", self.uri, *arguments, **options)
-
-    def call_monitor(self, command, **arguments):
-        reply = json.loads(self.run("qemu-monitor-command", "vm", json.dumps(
-            {"execute": command, "arguments": arguments})).stdout)
-        assert "return" in reply, reply
-        return reply["return"]
-
-    def get_disk(self):
-        (disk,) = self.call_monitor("query-block")
-        return disk
-
-    def write_block(self, offset, byte):
-        command = f'qemu-io -d {self.get_disk()["qdev"]} "write -P {byte} {offset} 4k"'
-        self.call_monitor("human-monitor-command", **{"command-line": command})
-
-
-@pytest.fixture
-def hosts(work_directory):
-    (work_directory / "tls").mkdir()
-    hosts = [LibvirtHost(work_directory / name, work_directory / "tls") for name in "ab"]
-    yield hosts
-    for host in hosts:
-        host.run("destroy", "vm", check=False)
-        host.process.terminate()
-        host.process.wait()
-
-
-@pytest.mark.parametrize("arguments", [[], ["--local"]], ids=["tcp", "socket"])
 @pytest.mark.parametrize("element", ["disk", "commandline"])
-def test_domain_with_tls_is_resized_migrated_and_backed_up(cluster, hosts, work_directory,
-                                                           element, arguments):
+def test_domain_with_tls_is_resized_migrated_and_backed_up(cluster, libvirt_hosts, work_directory,
+                                                           element):
     cluster.create_volume("data", "1G")
     cluster.run("credential", "create", "vm", "--tenant", "default")
     cluster.run("tenant", "certificate", "vm", "--dir", work_directory / "tls")
-    xml = cluster.run("volume", "qemu-args", "data", "--libvirt", *arguments,
+    xml = cluster.run("volume", "qemu-args", "data", "--libvirt",
                       "--tls-dir", work_directory / "tls").stdout
     disk, commandline = (ElementTree.tostring(child, encoding="unicode")
                          for child in ElementTree.fromstring(f"<domain>{xml}</domain>"))
@@ -77,9 +26,7 @@ def test_domain_with_tls_is_resized_migrated_and_backed_up(cluster, hosts, work_
         "<os><type arch='x86_64'>hvm</type><bootmenu enable='yes' timeout='65535'/></os>"
         f"<devices>{disk if element == 'disk' else ''}</devices>"
         f"{commandline if element == 'commandline' else ''}</domain>")
-    source, target = hosts
-    for host in hosts:
-        wait_until(lambda: host.run("version", check=False).returncode == 0, "libvirtd answers")
+    source, target = libvirt_hosts
     source.run("create", work_directory / "vm.xml")
     source.write_block(0, 1)
 

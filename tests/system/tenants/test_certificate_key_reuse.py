@@ -11,7 +11,7 @@ def can_open_volume(cluster, name, tls_directory):
     handle = nbd.NBD()
     handle.set_tls(nbd.TLS_REQUIRE)
     handle.set_tls_certificates(str(tls_directory))
-    handle.set_export_name(name)
+    handle.set_export_name(cluster.get_pinned_name(name))
     try:
         handle.connect_tcp(*cluster.get_node("gateway-1")["nbd_tls_address"].rsplit(":", 1))
         handle.pread(512, 0)

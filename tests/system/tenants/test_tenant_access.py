@@ -26,6 +26,7 @@ class TlsClient:
     """The files of one credential, in the layout that both QEMU and libnbd expect."""
 
     def __init__(self, cluster: Cluster, method: str, identity: str, tenant: str | None) -> None:
+        self.cluster = cluster
         self.method = method
         self.identity = identity
         self.address = cluster.get_node("gateway-1")["nbd_tls_address"]
@@ -51,7 +52,7 @@ class TlsClient:
             handle.set_tls_psk_file(str(self.directory / "keys.psk"))
         else:
             handle.set_tls_certificates(str(self.directory))
-        handle.set_export_name(volume)
+        handle.set_export_name("" if is_listing else self.cluster.get_pinned_name(volume))
         handle.connect_tcp(*self.address.rsplit(":", 1))
         return handle
 
@@ -62,12 +63,13 @@ class TlsClient:
 
     def run_qemu_io(self, volume: str, command: str, priority: str = "NORMAL") -> None:
         host, port = self.address.rsplit(":", 1)
+        export = self.cluster.get_pinned_name(volume)
         credentials = {"qom-type": f"tls-creds-{self.method}", "id": "tls", "endpoint": "client",
                        "dir": str(self.directory), "priority": priority,
                        **({"username": self.identity} if self.method == "psk" else {})}
         result = run_program(
             "qemu-io", "--object", json.dumps(credentials), "--cmd", command, "--image-opts",
-            f"driver=nbd,host={host},port={port},export={volume},tls-creds=tls")
+            f"driver=nbd,host={host},port={port},export={export},tls-creds=tls")
         assert "failed" not in result.stdout
 
 
@@ -139,8 +141,8 @@ def test_gateway_that_is_cut_off_from_the_config_service_applies_a_revocation(
 @pytest.mark.parametrize("method", METHODS)
 def test_requests_that_precede_a_disconnect_are_answered(cluster: Cluster, method: str) -> None:
     client = TlsClient(cluster, method, "host1", "alpha")
-    for command, length in [("aio_pwrite", 4096), ("aio_pread", 1 << 20)] * 4:
-        handle = client.connect("alpha0")
+    for index, (command, length) in enumerate([("aio_pwrite", 4096), ("aio_pread", 1 << 20)] * 4):
+        handle = client.connect(f"alpha{index // 2}")
         buffers = [nbd.Buffer.from_bytearray(bytearray(length)) for _ in range(4)]
         cookies = [getattr(handle, command)(buffer, 0) for buffer in buffers]
         handle.aio_disconnect(0)
@@ -174,7 +176,8 @@ def test_invalid_credentials_are_refused(cluster: Cluster,
     # This cluster's CA signs an identity that only the other cluster knows.
     shutil.copy(cluster.directory / "secrets.toml", other_cluster.directory)
     clients.append(TlsClient(other_cluster, "x509", "unknown-x509", "default"))
-    foreign.address = clients[-1].address = wrong_key.address
+    for client in (foreign, clients[-1]):
+        client.cluster, client.address = cluster, wrong_key.address
     shutil.copy(keyless.directory / "ca-cert.pem", foreign.directory)
 
     for client in [*clients, wrong_key, keyless, no_certificate, foreign]:

@@ -34,7 +34,7 @@ def connect_with_tls(cluster, tls_directory, identity, volume):
     else:
         handle.set_tls_username(identity)
         handle.set_tls_psk_file(str(tls_directory / f"{identity}.psk"))
-    handle.set_export_name(volume)
+    handle.set_export_name(cluster.get_pinned_name(volume))
     handle.connect_tcp(*cluster.get_node("gateway-1")["nbd_tls_address"].rsplit(":", 1))
     return handle
 

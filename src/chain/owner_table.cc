@@ -1,0 +1,216 @@
+#include "chain/owner_table.h"
+
+#include <algorithm>
+#include <cstring>
+#include <type_traits>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+static_assert(sizeof(OwnerTable::State) == 176);
+static_assert(std::has_unique_object_representations_v<OwnerTable::State>);
+
+proto::Writer describe_client(const OwnerTable::Client& client) {
+  proto::Writer writer;
+  writer.set_gateway(std::to_underlying(client.gateway));
+  writer.set_client_number(client.number);
+  writer.set_process_id(client.process_id);
+  return writer;
+}
+
+}  // namespace
+
+std::optional<OwnerTable> OwnerTable::decode(ByteSpan bytes) {
+  OwnerTable table;
+  if (bytes.size() >= sizeof(State::kMagic) &&
+      std::memcmp(bytes.data(), &State::kMagic, sizeof(State::kMagic)) == 0) {
+    if (bytes.size() != sizeof(State)) {
+      return std::nullopt;
+    }
+    table.sessions_.reset();
+    std::memcpy(static_cast<void*>(&table.state_), bytes.data(), sizeof(State));
+    return table;
+  }
+  table.sessions_ = SessionTable::decode(bytes);
+  return table.sessions_ ? std::optional(std::move(table)) : std::nullopt;
+}
+
+ByteSpan OwnerTable::encode(Encoding& encoding) const {
+  if (sessions_) {
+    return sessions_->encode(encoding);
+  }
+  std::memcpy(encoding.data(), &state_, sizeof(State));
+  return std::span(encoding).first(sizeof(State));
+}
+
+void OwnerTable::apply(const Record& record) {
+  const auto tag = get_tag<OwnerTag>(record);
+  if (sessions_) {
+    if (tag.kind == RecordKind::kEndSessions) {
+      end_sessions(record.index);
+    } else {
+      sessions_->apply(record);
+    }
+    return;
+  }
+  switch (tag.kind) {
+    case RecordKind::kWrite:
+    case RecordKind::kZero:
+      apply_write(record);
+      break;
+    case RecordKind::kOpenClient:
+      ++state_.client_count;
+      break;
+    case RecordKind::kAcquire:
+      state_.version = record.index;
+      state_.owner = {tag.number, tag.gateway, tag.process_id};
+      state_.owner_token = tag.session_token;
+      state_.owner_never_expires = tag.never_expires;
+      state_.acquire_index = record.index;
+      break;
+    case RecordKind::kRelease:
+      state_.version = record.index;
+      if (state_.owner.number == tag.number && state_.owner.gateway == tag.gateway) {
+        release_owner();
+      }
+      break;
+    case RecordKind::kVoidWrites:
+      state_.version = record.index;
+      state_.acquire_index = 0;
+      break;
+    case RecordKind::kAttach:
+      apply_attachment(record.index, tag);
+      break;
+    default:
+      break;
+  }
+}
+
+bool OwnerTable::has_applied(const RecordTag& tag) const {
+  if (!sessions_) {
+    return state_.applied_writes.contains(tag);
+  }
+  const Session* session = sessions_->find_session(tag.session_token);
+  return session != nullptr && session->writes.contains(tag);
+}
+
+ReplyStatus OwnerTable::check_writer(const WriteRequest& request) const {
+  const NodeId gateway = strip_shard(request.gateway);
+  if (request.is_version_2 == 0) {
+    const bool is_owner =
+        state_.acquire_index != 0 && request.acquire_index == state_.acquire_index &&
+        request.session_token == state_.owner_token && gateway == state_.owner.gateway;
+    return is_owner ? ReplyStatus::kOk : ReplyStatus::kNotOwner;
+  }
+  if (!sessions_) {
+    return ReplyStatus::kFormatChanged;
+  }
+  const Session* session = sessions_->find_session(request.session_token);
+  if (session == nullptr || session->gateway != gateway) {
+    return ReplyStatus::kNotOwner;
+  }
+  return sessions_->is_fenced(*session) ? ReplyStatus::kFenced : ReplyStatus::kOk;
+}
+
+void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
+  status.set_written_bytes(get_written_blocks() * kBlockSize);
+  status.set_attachment_sequence(get_attachment_sequence());
+  if (!sessions_) {
+    if (state_.owner.number != 0) {
+      *status.mutable_owner() = describe_owner();
+      status.add_session_gateways(status.owner().gateway());
+    }
+    return;
+  }
+  if (const Session* writer = sessions_->find_writer()) {
+    *status.mutable_owner() = describe_client({writer->generation, writer->gateway});
+  }
+  for (const NodeId gateway : sessions_->list_attached_gateways()) {
+    status.add_session_gateways(std::to_underlying(gateway));
+  }
+}
+
+bool OwnerTable::is_outdated(std::uint64_t client_number, LogIndex first_access_index) const {
+  return state_.last_writer.number != client_number &&
+         (state_.newest_writer_number > client_number ||
+          state_.last_write_index > first_access_index);
+}
+
+std::uint64_t OwnerTable::get_imported_number(NodeId gateway, std::uint32_t client,
+                                              std::uint32_t generation) const {
+  return strip_shard(gateway) == state_.imported_gateway && client == state_.imported_client
+             ? state_.imported_generation
+             : generation;
+}
+
+void OwnerTable::fill_reply(proto::OwnershipReply& reply) const {
+  reply.set_table_version(state_.version);
+  if (state_.owner.number != 0) {
+    *reply.mutable_owner() = describe_owner();
+  }
+  if (state_.last_writer.gateway != NodeId::kNone) {
+    *reply.mutable_last_writer() = describe_client(state_.last_writer);
+  }
+}
+
+void OwnerTable::end_sessions(LogIndex index) {
+  const SessionTable::Counters& counters = sessions_->get_counters();
+  state_ = {.written_blocks = counters.written_blocks,
+            .attachment_sequence = counters.attachment_sequence,
+            .version = index,
+            .client_count = counters.version};
+  if (counters.writer_generation != 0) {
+    state_.last_writer.number = state_.newest_writer_number = counters.writer_generation;
+    state_.first_write_index = state_.last_write_index = index;
+  }
+  if (const Session* writer = sessions_->find_writer()) {
+    count_probe("chain.session_became_owner");
+    state_.last_writer.gateway = writer->gateway;
+    state_.owner = state_.last_writer;
+    state_.applied_writes = writer->writes;
+    state_.imported_gateway = writer->gateway;
+    state_.imported_client = writer->client;
+    state_.imported_generation = writer->generation;
+  }
+  sessions_.reset();
+}
+
+void OwnerTable::apply_write(const Record& record) {
+  state_.written_blocks += record.blocks.get_block_count();
+  if (state_.last_writer.number != state_.owner.number) {
+    state_.first_write_index = record.index;
+  }
+  state_.last_writer = state_.owner;
+  state_.newest_writer_number = std::max(state_.newest_writer_number, state_.owner.number);
+  state_.last_write_index = record.index;
+  state_.applied_writes.add(get_tag(record));
+}
+
+void OwnerTable::apply_attachment(LogIndex index, const OwnerTag& tag) {
+  state_.attachment_sequence = tag.number;
+  if (state_.owner.number != 0 && state_.owner.gateway == tag.gateway) {
+    return;
+  }
+  release_owner();
+  state_.version = index;
+  state_.last_writer = {};
+  state_.newest_writer_number = ++state_.client_count;
+  state_.first_write_index = state_.last_write_index = index;
+}
+
+void OwnerTable::release_owner() {
+  state_.owner = {};
+  state_.owner_token = 0;
+  state_.owner_never_expires = 0;
+  state_.acquire_index = 0;
+}
+
+proto::Writer OwnerTable::describe_owner() const {
+  proto::Writer writer = describe_client(state_.owner);
+  writer.set_never_expires(state_.owner_never_expires != 0);
+  return writer;
+}
+
+}  // namespace catena

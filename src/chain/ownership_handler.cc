@@ -1,0 +1,337 @@
+#include "chain/ownership_handler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "chain/replies.h"
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+using proto::OwnershipReply;
+using proto::OwnershipRequest;
+
+bool is_copy(const OwnershipRequest& left, const OwnershipRequest& right) {
+  return left.gateway() == right.gateway() && left.request_id() == right.request_id() &&
+         left.table_version() == right.table_version();
+}
+
+bool is_copy(const SessionRequest& left, const SessionRequest& right) {
+  return left.session_token == right.session_token && left.operation == right.operation;
+}
+
+bool is_copy(const auto& /*left*/, const auto& /*right*/) { return false; }
+
+}  // namespace
+
+OwnershipHandler::OwnershipHandler(ChainContext& context, const ChainPosition& position,
+                                   const ReplicaLog& log, Replicator& replicator,
+                                   OwnerMonitor& monitor)
+    : context_(context),
+      position_(position),
+      log_(log),
+      replicator_(replicator),
+      monitor_(monitor),
+      table_(log.get_owner_table()) {
+  CATENA_CHECK(log.get_records().empty(), "volume={} commit_index={} last_index={}",
+               log.get_volume(), log.get_commit_index(), log.get_last_index());
+}
+
+void OwnershipHandler::handle_request(NodeId sender, Request request) {
+  for (std::list<Entry>* entries : {&queue_, &executed_}) {
+    for (Entry& entry : *entries) {
+      if (std::visit([](const auto& left, const auto& right) { return is_copy(left, right); },
+                     entry.request, request)) {
+        entry.sender = sender;
+        return;
+      }
+    }
+  }
+  if (queue_.size() + executed_.size() >= kMaxRequestCount) {
+    std::visit(
+        [&](const auto& refused) {
+          send_refusal(context_.transport, sender, refused, ReplyStatus::kRetryLater);
+        },
+        request);
+    return;
+  }
+  queue_.push_back({sender, std::move(request)});
+  admit_requests();
+}
+
+void OwnershipHandler::admit_requests() {
+  while (has_queued_requests() && replicator_.can_append()) {
+    if (is_attachment_due()) {
+      append_attachment();
+      continue;
+    }
+    if (table_.find_sessions() != nullptr &&
+        std::holds_alternative<OwnershipRequest>(queue_.front().request)) {
+      append_tag(OwnerTag{.kind = RecordKind::kEndSessions});
+      continue;
+    }
+    const auto entry = queue_.begin();
+    executed_.splice(executed_.end(), queue_, entry);
+    std::visit(
+        [&](const auto& request) {
+          auto reply = execute(request);
+          replicator_.wait_for_commit(log_.get_last_index(),
+                                      [this, entry, reply = std::move(reply)] {
+                                        send_reply(context_.transport, entry->sender, reply);
+                                        executed_.erase(entry);
+                                      });
+        },
+        entry->request);
+  }
+}
+
+void OwnershipHandler::append(Record record) {
+  record.index = log_.get_last_index() + 1;
+  table_.apply(record);
+  if (const OwnerTable::State& state = table_.get_state(); table_.find_sessions() == nullptr) {
+    CATENA_CHECK((state.owner.number != 0 || state.acquire_index == 0) &&
+                     state.last_writer.number <= state.newest_writer_number &&
+                     std::max(state.owner.number, state.newest_writer_number) <= state.client_count,
+                 "volume={} index={} owner={} acquire_index={} last_writer={} newest_writer={} "
+                 "client_count={}",
+                 position_.volume, record.index, state.owner.number, state.acquire_index,
+                 state.last_writer.number, state.newest_writer_number, state.client_count);
+  }
+  replicator_.append(std::move(record));
+}
+
+bool OwnershipHandler::is_attachment_due() const {
+  return log_.get_activation().spec().attachment_sequence() > table_.get_attachment_sequence();
+}
+
+template <typename Tag>
+void OwnershipHandler::append_tag(const Tag& tag) {
+  Record record;
+  set_tag(record, tag);
+  append(std::move(record));
+  // The config service learns from the status who owns the volume.
+  if (tag.kind != RecordKind::kBarrier && tag.kind != RecordKind::kOpenClient) {
+    replicator_.wait_for_commit(log_.get_last_index(),
+                                [this] { context_.host.report_status(position_.volume); });
+  }
+}
+
+void OwnershipHandler::append_attachment() {
+  count_probe("chain.attachment_applied");
+  const proto::VolumeSpec& spec = log_.get_activation().spec();
+  const NodeId gateway{spec.attached_gateway()};
+  if (const SessionTable* sessions = table_.find_sessions()) {
+    append_tag(sessions->make_attach_tag(gateway, spec.attachment_sequence()));
+  } else {
+    append_tag(OwnerTag{
+        .number = spec.attachment_sequence(), .gateway = gateway, .kind = RecordKind::kAttach});
+  }
+}
+
+SessionReply OwnershipHandler::execute(const SessionRequest& request) {
+  const SessionTable* sessions = table_.find_sessions();
+  if (sessions == nullptr) {
+    return make_reply(request, ReplyStatus::kFormatChanged);
+  }
+  const bool is_opening = request.operation == SessionOperation::kOpen;
+  if (request.session_token == 0 || (is_opening && request.client == 0)) {
+    return make_reply(request, ReplyStatus::kInvalid);
+  }
+  SessionReply reply = make_reply(request, ReplyStatus::kOk);
+  if (const bool is_open = sessions->find_session(request.session_token) != nullptr;
+      is_open != is_opening) {
+    if (is_opening && request.table_version != sessions->get_counters().version) {
+      reply.status = ReplyStatus::kNotOwner;
+      reply.table_version = sessions->get_counters().version;
+      return reply;
+    }
+    append_tag(sessions->make_session_tag(request));
+  }
+  if (const Session* session = sessions->find_session(request.session_token)) {
+    reply.generation = session->generation;
+  }
+  return reply;
+}
+
+OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
+  OwnershipReply reply = make_reply(request, OwnershipReply::OK);
+  if (!is_valid(request)) {
+    reply.set_result(OwnershipReply::INVALID);
+    return reply;
+  }
+  const OwnerTable::State& state = table_.get_state();
+  switch (request.operation()) {
+    case OwnershipRequest::OPEN:
+      append_tag(OwnerTag{.kind = RecordKind::kOpenClient});
+      reply.set_client_number(state.client_count);
+      break;
+    case OwnershipRequest::IMPORT:
+      reply.set_client_number(table_.get_imported_number(
+          NodeId{request.gateway()}, request.session_client(), request.session_generation()));
+      reply.set_result(execute_import(request, reply.client_number()));
+      break;
+    case OwnershipRequest::ACCESS:
+      reply.set_result(execute_access(request));
+      break;
+    case OwnershipRequest::ACQUIRE:
+      reply.set_result(execute_acquire(request));
+      reply.set_acquire_index(reply.result() == OwnershipReply::OK ? state.acquire_index
+                                                                   : LogIndex{0});
+      break;
+    case OwnershipRequest::RELEASE:
+      reply.set_result(execute_release(request));
+      break;
+    default:
+      append_tag(OwnerTag{.kind = RecordKind::kBarrier});
+      break;
+  }
+  if (reply.result() == OwnershipReply::HELD) {
+    query_owner();
+    reply.set_retry_after_ms(static_cast<std::uint32_t>(monitor_.get_retry_delay() / 1ms));
+  }
+  reply.set_commit_index(log_.get_last_index());
+  reply.set_size_bytes(log_.get_activation().spec().size_bytes());
+  table_.fill_reply(reply);
+  return reply;
+}
+
+OwnershipHandler::Result OwnershipHandler::execute_import(const OwnershipRequest& request,
+                                                          std::uint64_t client_number) {
+  const OwnerTable::State& state = table_.get_state();
+  if (client_number > state.client_count) {  // A rollback has discarded the session.
+    return OwnershipReply::INVALID;
+  }
+  // A session did not name its process. Without a token, this acquisition allows no write.
+  if (const NodeId gateway = strip_shard(NodeId{request.gateway()});
+      state.owner.number == client_number && state.owner.gateway == gateway &&
+      state.owner_token == 0 && state.owner.process_id != request.process_id()) {
+    append_tag(OwnerTag{.number = client_number,
+                        .process_id = request.process_id(),
+                        .gateway = gateway,
+                        .kind = RecordKind::kAcquire});
+  }
+  return OwnershipReply::OK;
+}
+
+// The writes of an owner that has ended must precede the access. They would otherwise make the
+// client outdated although it is the only one.
+OwnershipHandler::Result OwnershipHandler::execute_access(const OwnershipRequest& request) {
+  const OwnerTable::State& state = table_.get_state();
+  if (state.acquire_index != 0 && state.owner.number != request.client_number()) {
+    monitor_.record_wait(state, context_.loop.get_time());
+    switch (monitor_.take_verdict(request.client_number())) {
+      case OwnerMonitor::Verdict::kUnknown:
+        return OwnershipReply::HELD;
+      case OwnerMonitor::Verdict::kEnded:
+        release_owner();
+        return OwnershipReply::OK;
+      case OwnerMonitor::Verdict::kSilent:
+        count_probe("chain.owner_writes_voided");
+        append_tag(OwnerTag{.kind = RecordKind::kVoidWrites});
+        return OwnershipReply::OK;
+      case OwnerMonitor::Verdict::kAlive:
+        break;
+    }
+  }
+  append_tag(OwnerTag{.kind = RecordKind::kBarrier});
+  return OwnershipReply::OK;
+}
+
+OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipRequest& request) {
+  const OwnerTable::State& state = table_.get_state();
+  const std::uint64_t number = request.client_number();
+  if (log_.get_activation().spec().is_read_only()) {
+    return OwnershipReply::READ_ONLY;
+  }
+  if (state.owner.number == number && state.owner_token == request.session_token() &&
+      state.acquire_index != 0) {
+    return OwnershipReply::OK;
+  }
+  if (state.owner.number != number && !table_.is_handover_valid(request.handover_index())) {
+    if (table_.is_outdated(number, request.first_access_index())) {
+      count_probe("chain.outdated_client_refused");
+      return OwnershipReply::OUTDATED;
+    }
+    if (state.owner.number != 0) {
+      monitor_.record_wait(state, context_.loop.get_time());
+      if (!monitor_.should_release(state.owner_never_expires != 0)) {
+        count_probe("chain.acquisition_held");
+        return OwnershipReply::HELD;
+      }
+      release_owner();
+    }
+  }
+  if (request.table_version() != state.version) {
+    return OwnershipReply::STALE_VERSION;
+  }
+  append_tag(OwnerTag{.session_token = request.session_token(),
+                      .number = number,
+                      .process_id = request.process_id(),
+                      .never_expires = request.never_expires() ? 1U : 0U,
+                      .gateway = strip_shard(NodeId{request.gateway()}),
+                      .kind = RecordKind::kAcquire});
+  return OwnershipReply::OK;
+}
+
+OwnershipHandler::Result OwnershipHandler::execute_release(const OwnershipRequest& request) {
+  if (request.table_version() != table_.get_state().version) {
+    return OwnershipReply::STALE_VERSION;
+  }
+  append_tag(OwnerTag{.number = request.client_number(),
+                      .gateway = strip_shard(NodeId{request.gateway()}),
+                      .kind = RecordKind::kRelease});
+  return OwnershipReply::OK;
+}
+
+bool OwnershipHandler::is_valid(const OwnershipRequest& request) const {
+  const bool is_known_client =
+      request.client_number() != 0 && request.client_number() <= table_.get_state().client_count;
+  switch (request.operation()) {
+    case OwnershipRequest::QUERY:
+    case OwnershipRequest::OPEN:
+      return true;
+    case OwnershipRequest::IMPORT:
+      return request.session_client() != 0 && request.session_generation() != 0;
+    case OwnershipRequest::ACCESS:
+    case OwnershipRequest::RELEASE:
+      return is_known_client;
+    case OwnershipRequest::ACQUIRE:
+      return is_known_client && request.session_token() != 0;
+    default:
+      return false;
+  }
+}
+
+void OwnershipHandler::release_owner() {
+  count_probe("chain.owner_released_by_head");
+  const OwnerTable::Client& owner = table_.get_state().owner;
+  spdlog::info("volume={} releases its owner, process_id={} on {}: it has ended or does not answer",
+               position_.volume, owner.process_id, owner.gateway);
+  append_tag(
+      OwnerTag{.number = owner.number, .gateway = owner.gateway, .kind = RecordKind::kRelease});
+}
+
+// The owner's gateway may reach only some of the members.
+void OwnershipHandler::query_owner() {
+  const std::optional<std::uint64_t> query_number = monitor_.take_query_number();
+  if (!query_number) {
+    return;
+  }
+  proto::OwnerQuery query;
+  query.set_volume_id(position_.volume);
+  query.set_epoch(position_.epoch);
+  query.set_gateway(std::to_underlying(table_.get_state().owner.gateway));
+  query.set_client_number(table_.get_state().owner.number);
+  query.set_query_number(*query_number);
+  send_owner_query(context_.transport, query);
+  for (const NodeId member : position_.members) {
+    if (member != context_.self) {
+      send_protobuf(context_.transport, member, Lane::kData, MessageType::kOwnerQuery, query);
+    }
+  }
+}
+
+}  // namespace catena

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <list>
+#include <variant>
+
+#include "chain/owner_monitor.h"
+#include "chain/owner_table.h"
+#include "chain/replicator.h"
+
+namespace catena {
+
+// The head's decisions of who may write, during one epoch. It turns the gateways' requests and
+// `volume attach` into records, and answers each request once the state that it reveals has
+// committed. A client that has to wait for the owner is told to ask again, so it uses no memory
+// here.
+class OwnershipHandler {
+ public:
+  static constexpr std::size_t kMaxRequestCount = 256;
+
+  using Request = std::variant<proto::OwnershipRequest, SessionRequest>;
+
+  OwnershipHandler(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
+                   Replicator& replicator, OwnerMonitor& monitor);
+
+  // `sender` is the gateway or the member that relayed the request.
+  void handle_request(NodeId sender, Request request);
+  // Admits a new attachment and the queued requests, unless the log cannot take a record.
+  void admit_requests();
+  [[nodiscard]] bool has_queued_requests() const { return !queue_.empty() || is_attachment_due(); }
+
+  // Returns the table as of the last record.
+  [[nodiscard]] const OwnerTable& get_table() const { return table_; }
+  // Assigns the next index to `record`, and appends it.
+  void append(Record record);
+
+ private:
+  using Result = proto::OwnershipReply::Result;
+
+  struct Entry {
+    NodeId sender = NodeId::kNone;
+    Request request;
+  };
+
+  [[nodiscard]] bool is_attachment_due() const;
+  template <typename Tag>
+  void append_tag(const Tag& tag);
+  void append_attachment();
+  // Each appends at most one record.
+  SessionReply execute(const SessionRequest& request);
+  proto::OwnershipReply execute(const proto::OwnershipRequest& request);
+  Result execute_import(const proto::OwnershipRequest& request, std::uint64_t client_number);
+  Result execute_access(const proto::OwnershipRequest& request);
+  Result execute_acquire(const proto::OwnershipRequest& request);
+  Result execute_release(const proto::OwnershipRequest& request);
+  [[nodiscard]] bool is_valid(const proto::OwnershipRequest& request) const;
+  void release_owner();
+  void query_owner();
+
+  ChainContext& context_;
+  const ChainPosition& position_;
+  const ReplicaLog& log_;
+  Replicator& replicator_;
+  OwnerMonitor& monitor_;
+
+  OwnerTable table_;
+  std::list<Entry> queue_;
+  std::list<Entry> executed_;  // Their replies wait for a commit.
+};
+
+}  // namespace catena

@@ -1,0 +1,60 @@
+"""A workload for the Linux guest, which writes and verifies files on ext4."""
+
+import re
+from pathlib import Path
+
+from cluster import run_program, wait_until
+from virtual_machine import GuestConsole, VirtualMachine
+
+# Overwrites 16 files in turn with new random data. Before each overwrite it reads the file from the
+# disk and compares it with the checksum that it kept in the guest's memory.
+WRITER_SCRIPT = """
+count=0;
+while [ ! -e /tmp/stop ]; do
+  name=file$((count % 16));
+  if [ -e /tmp/$name.md5 ]; then
+    echo 1 >/proc/sys/vm/drop_caches;
+    md5sum -c -s /tmp/$name.md5 || echo "checksum mismatch in $name" >&2;
+  fi;
+  head -c $((100000 + count % 7 * 50001)) /dev/urandom >/tmp/data;
+  md5sum </tmp/data | sed "s|-|/mnt/$name|" >/tmp/$name.md5;
+  dd if=/tmp/data of=/mnt/$name bs=64k conv=fsync status=none;
+  count=$((count + 1));
+  echo $count >/tmp/count.new;
+  mv /tmp/count.new /tmp/count;
+done
+"""
+
+
+def start_file_writer(machine: GuestConsole) -> None:
+    machine.run("/sbin/mkfs.ext4 -q /dev/vda && mount -t ext4 -o discard /dev/vda /mnt")
+    machine.run(f"echo 0 >/tmp/count; ({' '.join(WRITER_SCRIPT.split())}) 2>/tmp/errors &")
+    wait_for_writes(machine, 16)
+
+
+def wait_for_writes(machine: GuestConsole, file_count: int = 4) -> None:
+    expected = int(machine.run("cat /tmp/count")) + file_count
+    wait_until(lambda: int(machine.run("sleep 0.2; cat /tmp/count")) >= expected,
+               f"the guest has written {expected} files")
+
+
+def check_files(machine: GuestConsole) -> None:
+    """Stops the writer, compares each file after a remount, and unmounts the file system."""
+    machine.run("touch /tmp/stop; wait")
+    assert machine.run("cat /tmp/errors") == ""
+    machine.run("umount /mnt && mount -t ext4 /dev/vda /mnt")
+    assert machine.run("cat /tmp/*.md5 | md5sum -c").count(": OK") == 16
+    machine.run("umount /mnt")
+    assert not re.findall(r".*(?:I/O error|EXT4-fs (?:error|warning)).*", machine.run("dmesg"))
+
+
+def check_image(nbd_uri: str, image: Path) -> None:
+    run_program("nbdcopy", nbd_uri, image)
+    run_program("/sbin/e2fsck", "-f", "-n", image)
+
+
+def verify_file_system(machine: VirtualMachine, nbd_uri: str) -> None:
+    """Stops the guest after it has checked its files, and then runs e2fsck on the volume."""
+    check_files(machine)
+    machine.quit()
+    check_image(nbd_uri, machine.directory / "disk.img")

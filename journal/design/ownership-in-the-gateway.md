@@ -26,6 +26,9 @@ The first plan was to ask the process table every time. That is wrong for `nbd-c
 socket without `POLLRDHUP` is now the evidence while there is one, and the process only without one. `POLLRDHUP` also shows a killed
 client whose last requests are still unread. Without it, those would be reported as a live owner's, land after the successor's first read, and outdate it.
 
+The head asks every shard of the gateway, and at first any shard that knew the volume but not the client answered that it had ended. Shards are chosen by name, and
+`volume import` renames its volume. For an hour the shard of the old name would have had the head release a live, idle owner. A shard now says so only if the whole file has no such client.
+
 ## Whether the file of clients is complete
 
 A process that has no record and is older than the file may have used the volume before the file was lost. But every script that starts a cluster and

@@ -59,9 +59,16 @@ void ClientSession::save_record() {
   }));
 }
 
+void ClientSession::add_open_callback(Callback callback) {
+  if (open_callbacks_.empty()) {
+    open_wait_time_ = context_.loop.get_time();
+  }
+  open_callbacks_.push_back(std::move(callback));
+}
+
 void ClientSession::advance() {
-  if (!open_callbacks.empty() && (is_open() || volume_.is_deleted())) {
-    for (Callback& callback : std::exchange(open_callbacks, {})) {
+  if (!open_callbacks_.empty() && (is_open() || volume_.is_deleted())) {
+    for (Callback& callback : std::exchange(open_callbacks_, {})) {
       callback();
     }
   }
@@ -93,7 +100,7 @@ void ClientSession::advance() {
 }
 
 std::optional<OwnershipRequest::Operation> ClientSession::choose_operation() const {
-  if (needs_import()) {
+  if (needs_import(record)) {
     return OwnershipRequest::IMPORT;
   }
   if (!is_attached()) {
@@ -206,8 +213,8 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
   save_record();
   if (reply.operation() == OwnershipRequest::QUERY) {
     retry_timer_.cancel();
-    open_callbacks.emplace_back([callbacks = std::exchange(handover_callbacks_, {}),
-                                 description = record.identity().description()]() mutable {
+    add_open_callback([callbacks = std::exchange(handover_callbacks_, {}),
+                       description = record.identity().description()]() mutable {
       for (HandoverCallback& callback : callbacks) {
         callback(description);
       }
@@ -282,6 +289,10 @@ void ClientSession::end_hold() {
   if (std::exchange(held_time_, std::nullopt)) {
     --context_.statistics.held_client_count;
     held_duration_ = 0ns;
+    // The wait for another client is no latency of the volume.
+    for (GuestRequest& request : waiting_writes) {
+      request.arrival_time = context_.loop.get_time();
+    }
   }
 }
 

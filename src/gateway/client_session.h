@@ -46,6 +46,8 @@ class ClientSession {
   // undecided. Completes no request of a connection.
   void advance();
   void save_record();
+  // Runs `callback` in a later call of advance, once is_open or the volume is deleted.
+  void add_open_callback(Callback callback);
   void request_handover(HandoverCallback callback);
   // From now on the client neither reads nor writes.
   void mark_rolled_back();
@@ -66,12 +68,13 @@ class ClientSession {
   [[nodiscard]] bool is_awaiting_handover() const { return !handover_callbacks_.empty(); }
   // Returns whether its writes wait for another client's release.
   [[nodiscard]] bool is_held() const { return held_time_.has_value(); }
+  // Returns since when an open callback has waited, or TimePoint::max().
+  [[nodiscard]] TimePoint get_open_wait_time() const {
+    return open_callbacks_.empty() ? TimePoint::max() : open_wait_time_;
+  }
   [[nodiscard]] Duration get_held_duration() const { return held_duration_; }
   // Returns whether the chain may have it as the owner, or may have its session of version 2.
   [[nodiscard]] bool may_own() const { return may_own_; }
-  [[nodiscard]] bool needs_import() const {
-    return record.generation() != 0 && record.client_number() == 0 && !record.is_rolled_back();
-  }
   [[nodiscard]] bool is_idle() const {
     return !may_own_ && control_window.is_empty() && write_window.is_empty();
   }
@@ -81,16 +84,14 @@ class ClientSession {
   proto::ClientRecord record;
   ControlWindow control_window;
   WriteWindow write_window;
-  GuestRequestList waiting_writes;       // The first request may have fragments in the window.
-  GuestRequestList waiting_reads;        // Until can_read.
-  std::vector<Callback> open_callbacks;  // Run once is_open.
+  GuestRequestList waiting_writes;  // The first request may have fragments in the window.
+  GuestRequestList waiting_reads;   // Until can_read.
 
   // These belong to the ClientTable.
   std::size_t connection_count = 0;
   std::size_t reference_count = 0;  // Includes the attachments that have disconnected cleanly.
   bool is_interrupted = false;      // A connection was lost, so the client is expected to return.
   bool was_disconnected = false;    // A connection has ended without NBD_CMD_DISC.
-  TimePoint connect_time;           // Of the last connection.
   Timer process_timer;
 
  private:
@@ -119,6 +120,8 @@ class ClientSession {
   const proto::Volume& volume_;
   Handler& handler_;
   std::size_t pending_save_count_ = 0;
+  std::vector<Callback> open_callbacks_;
+  TimePoint open_wait_time_;
   bool may_own_ = false;
   std::uint64_t table_version_ = 0;     // Of the last reply.
   Timer retry_timer_;                   // Runs after HELD.

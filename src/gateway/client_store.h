@@ -11,6 +11,16 @@
 
 namespace catena {
 
+// Returns whether the client has a session of version 2 that the chain has not yet given a number.
+inline bool needs_import(const proto::ClientRecord& record) {
+  return record.generation() != 0 && record.client_number() == 0 && !record.is_rolled_back();
+}
+
+inline bool may_have_number(const proto::ClientRecord& record, std::uint64_t client_number) {
+  return needs_import(record) ||
+         (record.client_number() == client_number && !record.is_rolled_back());
+}
+
 // What a gateway needs from its host to recognize its clients after a restart.
 class ClientStore {
  public:
@@ -26,6 +36,9 @@ class ClientStore {
   // order of the calls.
   virtual void save_record(const proto::ClientRecord& record, Callback callback) = 0;
   virtual void erase_record(const proto::ClientRecord& record) = 0;
+  // Returns whether a saved record of any shard may be that of this client. Shards are chosen by
+  // name, so the clients of a renamed volume can be on two.
+  virtual bool may_have_client(VolumeId volume, std::uint64_t client_number) = 0;
   // Returns the chain that an earlier gateway process has saved, if any.
   virtual std::optional<proto::Volume> load_volume(VolumeId volume) = 0;
   // Saves `volume` in the background. It is erased with the last record of its clients.

@@ -85,8 +85,9 @@ ClientSession* ClientTable::find_newest_client() {
 OwnerQuery::State ClientTable::check_owner(std::uint64_t client_number) {
   ClientSession* owner = find_numbered_client(client_number);
   if (owner == nullptr) {
-    return std::ranges::any_of(sessions_, &ClientSession::needs_import) ? OwnerQuery::UNKNOWN
-                                                                        : OwnerQuery::ENDED;
+    return context_.client_store.may_have_client(volume_.spec().id(), client_number)
+               ? OwnerQuery::UNKNOWN
+               : OwnerQuery::ENDED;
   }
   if (!owner->may_own()) {
     return OwnerQuery::ENDED;
@@ -122,7 +123,6 @@ ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
   }
   ClientSession& session = own != sessions_.end() ? *own : add_session(identity);
   ++session.connection_count;
-  session.connect_time = context_.loop.get_time();
   return session;
 }
 

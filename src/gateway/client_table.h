@@ -32,7 +32,8 @@ class ClientTable {
   ClientSession* find_numbered_client(std::uint64_t client_number);
   // Returns the newest client that has not given the volume up, or null.
   ClientSession* find_newest_client();
-  // Returns UNKNOWN while the owner may be a session of version 2 that is not imported yet.
+  // Returns UNKNOWN while the owner may be a client of another shard, or one that is not imported
+  // yet.
   proto::OwnerQuery::State check_owner(std::uint64_t client_number);
 
   void restore_session(const proto::ClientRecord& record);

@@ -88,6 +88,15 @@ TEST_F(ClientTableTest, OwnerIsAliveWithoutAConnectionUntilItsProcessExits) {
   EXPECT_THAT(client_store_.records, IsEmpty());
 }
 
+TEST_F(ClientTableTest, ShardThatKnowsTheVolumeUnderAnEarlierNameSaysNothingAboutItsOwner) {
+  ASSERT_TRUE(find_volume("disk"));
+  proto::ClientRecord& record_of_other_shard = client_store_.records[{kVolume, 1}];
+  record_of_other_shard.mutable_volume()->set_id(kVolume);
+  record_of_other_shard.set_client_number(5);
+  EXPECT_EQ(query_owner(5), OwnerQuery::UNKNOWN);
+  EXPECT_EQ(query_owner(6), OwnerQuery::ENDED);
+}
+
 TEST_F(ClientTableTest, OwnerWithAnOpenSocketIsAliveAfterItsProcessHasExited) {
   const auto attachment = attach_as_owner();
   client_store_.exited_processes.insert(identity_.process());

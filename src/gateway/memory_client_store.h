@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <ranges>
 #include <set>
@@ -27,6 +28,11 @@ class MemoryClientStore final : public ClientStore {
   void erase_record(const proto::ClientRecord& record) override {
     loop->start_timer(latency,
                       [this, record] { records.erase({record.volume().id(), record.id()}); });
+  }
+  bool may_have_client(VolumeId volume, std::uint64_t client_number) override {
+    return std::ranges::any_of(std::views::values(records), [&](const proto::ClientRecord& record) {
+      return record.volume().id() == volume && may_have_number(record, client_number);
+    });
   }
   std::optional<proto::Volume> load_volume(VolumeId volume) override {
     return volumes.contains(volume) ? std::optional(volumes[volume]) : std::nullopt;

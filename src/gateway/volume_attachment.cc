@@ -25,7 +25,7 @@ void VolumeAttachment::wait_until_open(Callback callback) {
   if (session_.is_open() || volume_.is_deleted()) {
     callback();
   } else {
-    session_.open_callbacks.emplace_back(lifetime_.guard(std::move(callback)));
+    session_.add_open_callback(lifetime_.guard(std::move(callback)));
   }
 }
 

@@ -630,8 +630,8 @@ Duration VolumeClient::get_waiting_time(TimePoint now) {
   for (const ClientSession& session : clients_.get_sessions()) {
     include_requests(session.waiting_writes);
     include_requests(session.waiting_reads);
-    if (session.connection_count > 0 && !session.open_callbacks.empty()) {
-      arrival_time = std::min(arrival_time, session.connect_time);
+    if (session.connection_count > 0) {
+      arrival_time = std::min(arrival_time, session.get_open_wait_time());
     }
   }
   return std::max(now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns);

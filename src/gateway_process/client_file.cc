@@ -84,6 +84,14 @@ class ClientFile::Store final : public ClientStore {
     file_.add_entry(std::move(entry));
   }
 
+  bool may_have_client(VolumeId volume, std::uint64_t client_number) override {
+    const std::scoped_lock lock(file_.log_mutex_);
+    const auto& records = file_.log_.records;
+    return std::any_of(
+        records.lower_bound({volume, 0}), records.upper_bound({volume, UINT32_MAX}),
+        [&](const auto& entry) { return may_have_number(entry.second, client_number); });
+  }
+
   std::optional<proto::Volume> load_volume(VolumeId volume) override {
     const auto& volumes = file_.initial_log_.volumes;
     return volumes.contains(volume) ? std::optional(volumes.at(volume)) : std::nullopt;
@@ -137,7 +145,10 @@ void ClientFile::add_entry(proto::ClientRecords entry, Callback callback) {
         if (unwritten_entries_.empty()) {
           background_.get().defer([this] { write_entries(); });
         }
-        log_.apply_entry(entry);
+        {
+          const std::scoped_lock lock(log_mutex_);
+          log_.apply_entry(entry);
+        }
         if (!has_failed_) {  // Otherwise the file is replaced.
           unwritten_entries_ += ClientLog::encode_entry(entry);
         }

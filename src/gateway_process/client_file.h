@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "gateway/client_store.h"
@@ -45,7 +46,8 @@ class ClientFile {
   std::filesystem::path path_;
   const ClientLog initial_log_;
   std::atomic<double> start_time_ = initial_log_.coverage.start_time();
-  ClientLog log_ = initial_log_;
+  ClientLog log_ = initial_log_;  // Only the background thread changes it.
+  std::mutex log_mutex_;          // For those changes, and for the reads of other threads.
   std::string unwritten_entries_;
   FileDescriptor file_;  // Open only while the file is known to end with a complete entry.
   std::size_t size_ = 0;

@@ -42,7 +42,7 @@ then speaks NBD is older than the file too.
 | The leader says how long ago it created the first volume, on its monotonic clock | Chosen. The gateway adds the round trip and compares on its boot clock. A later leader says nothing, which errs towards refusing. |
 
 At first an empty config store counted as a zone without volumes. A test with real processes then lost both the file and etcd, and a running machine read the
-next volume of its name. Only a bootstrapped store is evidence.
+next volume of its name. Requiring a term was not enough either, because a rebuild starts one. The bootstrap now leaves a mark.
 
 The file of 0.2.1 counts as complete unless it says that it replaced a deleted one. That trusts a file whose whole directory was
 replaced while a machine was idle, if the machine stayed idle through the upgrade. The alternative refuses every long-running

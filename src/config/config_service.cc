@@ -158,7 +158,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   std::vector<VolumeId> apply_commit(const MetadataBatch& changes) override {
     const bool was_unused = gateways_.is_zone_unused();
     std::vector<VolumeId> changed = committed_.apply_changes(changes);
-    if (leader_ && was_unused && !gateways_.is_zone_unused()) {
+    if (leader_ && was_unused && !gateways_.is_zone_unused() &&
+        committed_.get_cluster().rebuild_time() == 0) {
       gateways_.mark_first_volume();
     }
     status_.set_has_seen_commit(true);
@@ -331,6 +332,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     proto::GuestReport report;
     if (request.has_guest_report()) {
       report.Swap(request.mutable_guest_report());
+      gateways_.set_host(strip_shard(sender), report.host());
     }
     const std::size_t byte_count = report.ByteSizeLong();
     if (leader_ && get_role(sender) == Role::kGateway) {

@@ -174,6 +174,8 @@ void Leader::handle_admin_request(const admin::Request& request, AdminCallback c
     callback(make_error(ErrorCode::kUnavailable, "a rebuild is already in progress"));
   } else if (is_bootstrap) {
     start_term();
+    catalog_.change_cluster(
+        [](proto::ClusterRecord& cluster) { cluster.set_is_bootstrapped(true); });
     admin::Response response;
     response.mutable_bootstrapped()->set_was_empty(true);
     admin_.run_operation(make_finished_operation(response), std::move(callback));

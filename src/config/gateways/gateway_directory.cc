@@ -21,9 +21,6 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
     entry.subscription_id = loop_.get_random() | 1U;
     known_gateways_.try_emplace(strip_shard(gateway));
   }
-  if (!request.guest_report().host().empty()) {
-    known_gateways_[strip_shard(gateway)] = request.guest_report().host();
-  }
   Update update;
   apply_subscriptions(gateway, request, update);
   entry.shard_count = request.shard_count();
@@ -151,7 +148,7 @@ void GatewayDirectory::publish_missing_volumes() {
 
 bool GatewayDirectory::is_zone_unused() const {
   const proto::ClusterRecord& cluster = state_.get_cluster();
-  return !is_store_empty(cluster) && cluster.last_volume_id() == 0 && cluster.rebuild_time() == 0;
+  return cluster.is_bootstrapped() && cluster.last_volume_id() == 0 && cluster.rebuild_time() == 0;
 }
 
 void GatewayDirectory::publish_leader(NodeId leader) {

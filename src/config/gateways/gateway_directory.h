@@ -34,7 +34,7 @@ class GatewayDirectory {
   void publish_changes(std::span<const VolumeId> volumes);
   // Tells subscribers about the deleted volumes whose records this replica never had.
   void publish_missing_volumes();
-  // Returns whether the zone has never had a volume. An empty store may have lost one.
+  // Returns whether the zone has never had a volume. Only a bootstrap is evidence of that.
   [[nodiscard]] bool is_zone_unused() const;
   // This replica, as the leader, has just committed the zone's first volume.
   void mark_first_volume() { first_volume_time_ = loop_.get_time(); }
@@ -54,6 +54,7 @@ class GatewayDirectory {
   // Returns the gateways that had a client of either kind when their connection closed at `time` or
   // later, and have not reported since.
   [[nodiscard]] std::vector<NodeId> list_lost_gateways(VolumeId volume, TimePoint time) const;
+  void set_host(NodeId gateway, const std::string& host) { known_gateways_[gateway] = host; }
   // Returns an empty name if the gateway has reported none.
   [[nodiscard]] std::string find_host(NodeId gateway) const;
   // Returns the shard of `gateway` that has a client of either kind.

@@ -60,7 +60,7 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     assert call("update_volume", name="d0", size_bytes=2 * GIB)["size_bytes"] == 2 * GIB
     assert len(call("show_volume", name="d0")["chain"]) == 3
     call("attach_volume", name="d0", gateway="gateway-1")
-    call("hand_over_volume", 422, name="d0", gateway="gateway-1")
+    call("hand_over_volume", 404, name="d0", gateway="gateway-1")
     call("explain_volume", name="d0")
     assert call("get_write_position", name="d0")["written_bytes"] == 0
     call("confirm_witness", 422, name="d0", server="storage-1")

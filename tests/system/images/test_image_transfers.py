@@ -43,7 +43,9 @@ def test_export_outlasts_gateway_restart(cluster, command):
     path = cluster.directory / "backup.raw"
     process = subprocess.Popen([cluster.binary, "volume", "export", "v", path], text=True,
                                env=cluster.environment, stderr=subprocess.PIPE)
-    time.sleep(1.5)
+    require_condition(wait_until(
+        lambda: sum(part.stat().st_blocks for part in path.parent.glob("*.partial-*/*")) * 512
+        >= 4 << 20, 60, 0.02) and process.poll() is None, "the export is not in progress")
     getattr(cluster, command)("gateway-1")
     cluster.start("gateway-1")
     error = process.communicate(timeout=100)[1]

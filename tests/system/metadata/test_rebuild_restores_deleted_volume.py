@@ -1,21 +1,11 @@
 """`config rebuild` must not restore a deleted volume, even after 256 later deletions."""
-import json
 import shutil
 import time
 
 import pytest
 
-from harness import CONFIG_NODES, HEAL_TIMEOUT, make_block, require_condition, wait_until
-
-ETCD_NODES = [node for node in CONFIG_NODES if node.startswith("etcd")]
-
-
-def require_status(cluster, predicate, description):
-    def has_status():
-        result = cluster.run_process("status", "--json")
-        return result.returncode == 0 and predicate(json.loads(result.stdout))
-
-    require_condition(wait_until(has_status, HEAL_TIMEOUT), f"timeout: {description}")
+from harness import CONFIG_NODES, make_block, require_condition, wait_until
+from metadata_support import ETCD_NODES, require_server_count, require_status
 
 
 @pytest.mark.parametrize("deletion_count", [256, 255], ids=["displaced", "control"])
@@ -42,7 +32,7 @@ def test_deleted_volume_stays_deleted_after_rebuild(start_cluster, deletion_coun
         shutil.rmtree(cluster.get_node(node)["data_directory"])
     cluster.start(absent_server, *CONFIG_NODES)
     require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
-    time.sleep(5)  # Every server registers.
+    require_server_count(cluster, 4)
     require_condition(wait_until(lambda: cluster.try_command("config", "rebuild"), 30, interval=2),
                       "config rebuild is refused")
     require_status(cluster, lambda status: not status["config"]["rolled_back"],

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import BLOCK_SIZE, require_condition, wait_until
+from harness import BLOCK_SIZE, HEAL_TIMEOUT, require_condition, wait_until
 
 CHUNK_BLOCK_COUNT = 256
 SECOND_COPY_TIMEOUT = 45
@@ -27,7 +27,9 @@ def start_zone(cluster, budget):
     for client, chunk_count in zip(clients, (28, 1)):
         for index in range(chunk_count):
             client.write_data(os.urandom(CHUNK_BLOCK_COUNT * BLOCK_SIZE), index * CHUNK_BLOCK_COUNT)
-    time.sleep(2)  # Until the servers have reported the sizes.
+    require_condition(wait_until(
+        lambda: [volume["used_bytes"] >> 20 for volume in cluster.run_json("volume", "list")]
+        == [28, 1, 0], HEAL_TIMEOUT), "the servers have not reported the sizes")
     return clients[1]
 
 

@@ -45,8 +45,8 @@ old check found a useless `std::move` that it had missed.
 ## Archives of old bugs
 
 Six states come only from bugs of 0.1.0 and 0.2.0, such as a store whose map area is full. Three take 90 kB each. The failed stores take
-0.7, 3.4 and 6.2 MB although their data is one repeated byte, presumably because of their maps. We tried stores of 256 MiB for the
-largest, and 0.2.0 survived the workload four times; it needs 1 GiB.
+0.7, 3.4 and 6.2 MB although their data is one repeated byte, presumably because of their maps. An attempt to record the largest
+with stores of 256 MiB instead of 1 GiB failed.
 
 The first archive of 0.2.1 did not open: a credential refused its own certificate. The script had signed every certificate again from
 the year 2000, and 0.2.1 refuses one that is older than its credential. Certificates now keep their start.
@@ -58,4 +58,4 @@ One run of those 743 tests at a load of 70 had two failures.
 | Test | Cause |
 |---|---|
 | `test_every_operation_behaves_as_the_openapi_description_says` | A bug of the product: a gateway that asked before a config replica had loaded the store got no answer, so `volume attach` did not know it. Fixed |
-| `test_discarded_writes_stay_discarded_after_restart` | Not found. `volume confirm` refused the former head as no member for 60 s. We guessed that the leader had dropped it in the 4 ms between the kills of the three members, but gaps of up to 30 ms did not reproduce that. The error now includes `volume explain` |
+| `test_discarded_writes_stay_discarded_after_restart` | `volume confirm` refused the former head as no member. We first guessed that the leader had dropped it in the 4 ms between the kills of the three members, but gaps of up to 30 ms did not reproduce that. A pause of the head for 1.5 s during the writes does, because it leaves the chain. Waiting until it has caught up is not enough, since its old disk is then of an earlier epoch. The test now has a `failure_timeout` of 10 s |

@@ -65,7 +65,8 @@ def test_discarded_writes_stay_discarded_after_upgrade(empty_cluster):
 
 
 def test_discarded_writes_stay_discarded_after_restart(start_cluster):
-    cluster = start_cluster(server_count=4)
+    # The head must stay in the chain during the writes, even if the machine stalls.
+    cluster = start_cluster(server_count=4, settings=["failure_timeout=10s"])
     discard_writes(cluster)
     cluster.restart_with_binary(CATENA_BINARY)  # This also starts the two other members.
     assert_discarded_writes_are_absent(cluster)

@@ -52,7 +52,7 @@ def test_copies_on_one_host_are_reported_and_move_to_new_hosts(one_rack, has_hos
     if not has_host_names:  # As in the files and the records of 0.1.0.
         for path in one_rack.directory.glob("hosts/a/storage-*/node.toml"):
             path.write_text(re.sub(r"(?m)^host = .*\n", "", path.read_text()))
-    one_rack.start_hosts("a", "b", "c", "vm")
+    one_rack.start_new_cluster("a", "b", "c", "vm")
     one_rack.wait_for_servers(4)
     one_rack.run("volume", "create", "v", "--size", "1M", "--count", VOLUME_COUNT)
     data = os.urandom(64 * KIB)
@@ -84,7 +84,7 @@ def test_servers_with_two_addresses_or_files_of_0_1_0_are_on_one_host(one_rack):
         text, replacement_count = re.subn(pattern, replacement, path.read_text())
         assert replacement_count == 1
         path.write_text(text)
-    one_rack.start_hosts("a", "b", "c")
+    one_rack.start_new_cluster("a", "b", "c")
     one_rack.wait_for_servers(4)
     one_rack.run("volume", "create", "v", "--size", "1M", "--count", VOLUME_COUNT)
     status = one_rack.get_status()

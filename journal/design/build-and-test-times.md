@@ -53,9 +53,10 @@ the year 2000, and 0.2.1 refuses one that is older than its credential. Certific
 
 ## Tests that failed now and then
 
-One run of those 743 tests at a load of 70 had two failures.
+One run of those 743 tests at a load of 70 had two failures, and a later run of half of them had the third.
 
 | Test | Cause |
 |---|---|
 | `test_every_operation_behaves_as_the_openapi_description_says` | A bug of the product: a gateway that asked before a config replica had loaded the store got no answer, so `volume attach` did not know it. Fixed |
 | `test_discarded_writes_stay_discarded_after_restart` | `volume confirm` refused the former head as no member. We first guessed that the leader had dropped it in the 4 ms between the kills of the three members, but gaps of up to 30 ms did not reproduce that. A pause of the head for 1.5 s during the writes does, because it leaves the chain. Waiting until it has caught up is not enough, since its old disk is then of an earlier epoch. The test now has a `failure_timeout` of 10 s |
+| `test_cluster_keeps_its_promises[disks]` | The audit killed all nodes one after another. The leader outlived a member by 7 ms, and two volumes were afterwards in chains of two, whose second member got the old disk. They rightly waited for the operator. The audit and `dev stop --force` now send `SIGSTOP` to all nodes before `SIGKILL`. We read this from the logs, and did not reproduce it |

@@ -208,6 +208,7 @@ Status stop_nodes(std::span<const LocalNode> nodes, Duration grace_period) {
     send_signal(nodes, SIGCONT);
     wait_for_each(nodes, grace_period, is_stopped);
   }
+  send_signal(nodes, SIGSTOP);  // So that no node reacts to the end of an earlier one.
   send_signal(nodes, SIGKILL);
   if (const LocalNode* node = wait_for_each(nodes, kExitTimeout, is_stopped)) {
     return make_error(ErrorCode::kTimeout, "{} still runs {} after SIGKILL", node->id,

@@ -90,6 +90,8 @@ class LocalCluster(OperatorClient):
 
     def stop_nodes(self, node_ids: list[str], signal_number: int = signal.SIGKILL) -> None:
         self.stopped_nodes.update(set(node_ids) & set(self.get_pids()))
+        if signal_number == signal.SIGKILL:  # No node may react to the end of an earlier one.
+            self.signal_nodes(node_ids, signal.SIGSTOP)
         self.signal_nodes(node_ids, signal_number)
         self.signal_nodes(node_ids, signal.SIGCONT)
         wait_until(lambda: set(node_ids).isdisjoint(self.get_pids()), 120,

@@ -2,12 +2,13 @@
 
 The volume is "v", and a VM is a qemu-io process that accesses block 0.
 """
+import contextlib
 import json
 import subprocess
 
 import nbd
 
-from cluster import run_program, wait_until
+from cluster import wait_until
 from harness import CATENA_BINARY, IO_TIMEOUT, parse_qemu_arguments, require_condition
 from packet_filter import list_hosts, start_partition
 
@@ -125,9 +126,17 @@ def restart_gateway(cluster, loses_clients_file=False):
 
 def wait_until_serving(cluster):
     """A gateway that lists the volumes also has the credentials."""
-    uri = get_socket_uri(cluster)
-    wait_until(lambda: run_program("nbdinfo", "--list", "--no-content", uri,
-                                   check=False).returncode == 0, "gateway-1 lists the volumes")
+    socket_path = cluster.get_node("gateway-1")["nbd_socket"]
+
+    def can_list_volumes():
+        handle = nbd.NBD()
+        handle.set_opt_mode(True)
+        with contextlib.suppress(nbd.Error):
+            handle.connect_unix(socket_path)
+            return handle.opt_list(lambda name, description: None) >= 0
+        return False
+
+    wait_until(can_list_volumes, "gateway-1 lists the volumes")
 
 
 def get_compacted_file_size(cluster):

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import IO_TIMEOUT, wait_until
+from ownership_support import restart_gateway
 
 
 @pytest.fixture
@@ -19,9 +20,11 @@ def filler_path(cluster):
     return directory / "filler"
 
 
-def fill_disk(filler_path):
+def fill_disk(cluster, filler_path):
+    """A started gateway replaces its file, whose last page would have room for more records."""
     with contextlib.suppress(OSError):
         filler_path.write_bytes(bytes(2 << 20))
+    restart_gateway(cluster)
 
 
 def has_stall(cluster):
@@ -29,7 +32,7 @@ def has_stall(cluster):
 
 
 def test_status_reports_a_negotiation_that_waits_for_the_gateways_disk(cluster, filler_path):
-    fill_disk(filler_path)
+    fill_disk(cluster, filler_path)
     with ThreadPoolExecutor() as executor:
         start = executor.submit(cluster.start_vm, "v")
         assert wait_until(lambda: has_stall(cluster), IO_TIMEOUT)
@@ -38,13 +41,9 @@ def test_status_reports_a_negotiation_that_waits_for_the_gateways_disk(cluster, 
 
 
 def test_status_reports_a_write_that_waits_for_the_gateways_disk(cluster, filler_path):
-    """The chain is down until the disk is full, so the session's generation cannot be saved."""
-    chain = cluster.get_chain("v")
-    cluster.kill(*chain)
+    """The client's first access cannot be saved."""
     machine = cluster.start_vm("v")
-    fill_disk(filler_path)
-    cluster.start(*chain)
-    assert machine.read_character()
+    fill_disk(cluster, filler_path)
     assert wait_until(lambda: not has_stall(cluster), IO_TIMEOUT)
     machine.start_write("a")
     assert wait_until(lambda: has_stall(cluster), IO_TIMEOUT)

@@ -35,7 +35,8 @@ def test_lone_restarted_member_waits_for_missing_members(start_cluster, is_resto
     require_server_count(cluster, 4)
     rebuild_metadata_store(cluster, "--force")
     print(cluster.run_command("volume", "show", "v"))
-    machine = cluster.start_vm("v", "gateway-2")
+    machine = cluster.start_qemu(cluster.get_qemu_arguments("v", "gateway-2"),
+                                 timeout=HELD_REQUEST_TIMEOUT)
     early_character = machine.read_character(HELD_REQUEST_TIMEOUT)
     machine.kill_process()
 

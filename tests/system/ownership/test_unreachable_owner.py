@@ -120,13 +120,10 @@ def test_vm_that_a_full_gateway_could_not_record_does_not_take_the_volume(cluste
     subprocess.run(["sh", "-c", 'cp -a "$0" "$0.copy" && mount -t tmpfs -o size=1M,mode=700 none '
                     '"$0" && cp -a "$0.copy/." "$0"', directory], check=True)
     cluster.exit_stack.callback(subprocess.run, ["umount", "-l", directory])
-    restart_gateway(cluster)
     with contextlib.suppress(OSError):
         (directory / "filler").write_bytes(bytes(2 << 20))
-    # An appended record may fit into the file's last page.
-    arguments = get_arguments(cluster)
-    wait_until(lambda: not cluster.start_qemu(arguments, timeout=2).is_open, "the disk is full")
-    late_vm = cluster.start_qemu(arguments, timeout=0, repeats_open=True)
+    restart_gateway(cluster)
+    late_vm = cluster.start_qemu(get_arguments(cluster), timeout=0, repeats_open=True)
     wait_until(lambda: "guest_stall" in cluster.run_process("status", "--json").stdout,
                "the stall is reported")
     new_vm = take_over_volume(cluster)

@@ -99,9 +99,8 @@ def test_volume_survives_one_damaged_map_page_on_each_survivor(make_cluster):
     damage_map_page(cluster, survivors[0], first_block + 500)
     damage_map_page(cluster, survivors[1], first_block + 1500)
     cluster.start(*survivors)
-    with cluster.connect("v") as handle:
-        cluster.run("server", "remove", lost_server)
-        handle.pread(BLOCK_SIZE, 0)  # Waits for the chain to resume.
+    cluster.run("server", "remove", lost_server)
+    with cluster.connect("v") as handle:  # Waits for the chain to resume.
         cluster.wait_until_healthy()
         assert handle.pread(len(content), first_block * BLOCK_SIZE) == content
     wait_until(lambda: cluster.get_status()["volumes"]["with_damaged_copies"] == 0,

@@ -6,7 +6,7 @@ import shutil
 import nbd
 import pytest
 
-from cluster import MIB, wait_until
+from cluster import MIB, run_program, wait_until
 from test_chain_changes import (read_data, restore_data_directories, save_data_directories,
                                 start_read, write_data)
 from test_tenant_access import METHODS, TlsClient
@@ -152,7 +152,12 @@ def test_salvage_continues_from_a_former_member_once_the_client_is_gone(cluster)
     cluster.start("gateway-1")
     assert cluster.run_json("volume", "salvage", "disk")["lacks_last_writes"]
     assert cluster.run_json("volume", "salvage", "disk", "--accept-loss", "--force")["applied"]
-    assert read_data(cluster) == content
+    # This process is still the client that saw the lost writes.
+    with cluster.connect("disk") as handle, pytest.raises(nbd.Error, match="EIO"):
+        handle.pread(BLOCK_SIZE, 0)
+    run_program("nbdcopy", cluster.get_nbd_uri("disk"), cluster.directory / "image")
+    with open(cluster.directory / "image", "rb") as image:
+        assert image.read(len(content)) == content
 
 
 def save_metadata_store(cluster, work_directory):

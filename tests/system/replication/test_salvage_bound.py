@@ -49,6 +49,8 @@ def test_max_lost_bytes_is_upper_bound(start_cluster, case):
     require_condition(wait_until(lambda: not get_salvage_report(cluster)["needs_merge"], 30),
                       "the merge did not finish")
     cluster.run_command("volume", "salvage", VOLUME, "--accept-loss", "--force")
-    stale_bytes = client.read_data(0, LOST_BLOCK_COUNT).count(b"o")
+    assert client.read_data(0) is None, "the client that wrote the lost data continues"
+    new_client = cluster.connect_client(VOLUME, "gateway-2")
+    stale_bytes = new_client.read_data(0, LOST_BLOCK_COUNT).count(b"o")
     require_condition(stale_bytes > 0, "no write was lost")
     assert max_lost_bytes >= stale_bytes, report_text

@@ -85,7 +85,8 @@ def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
 @pytest.mark.parametrize("method", METHODS)
 def test_credential_opens_and_lists_only_its_tenants_volumes(cluster: Cluster, method: str) -> None:
     client = TlsClient(cluster, method, "host1", "alpha")
-    assert client.list_volumes() == ["alpha0", "alpha1", "alpha2", "alpha3"]
+    assert client.list_volumes() == [cluster.get_pinned_name(f"alpha{index}")
+                                     for index in range(4)]
     for index in range(4):
         client.run_qemu_io(f"alpha{index}", "write -P 7 0 1M")
         assert client.connect(f"alpha{index}").pread(1 << 20, 0) == b"\7" * (1 << 20)

@@ -8,6 +8,7 @@ import nbd
 import pytest
 
 from cluster import extract_fixture, run_program, wait_until
+from ownership_support import wait_for_format_3
 from volume_contents import BLOCK_SIZE, VolumeContents
 
 RELEASE_COMMITS = ["f22f599", "c71fb81", "c874eb1"]
@@ -41,7 +42,7 @@ def connect_with_tls(cluster, tls_directory, identity, volume):
 
 def verify_volumes(cluster, volumes):
     for contents in volumes.values():
-        with cluster.connect(contents.name, "gateway-2") as handle:
+        with cluster.connect(cluster.get_pinned_name(contents.name), "gateway-2") as handle:
             contents.verify(handle)
 
 
@@ -76,7 +77,11 @@ def test_cluster_of_a_released_version_opens_whole(register_cluster, work_direct
 
     for name in volumes.keys() - {"frozen"}:
         # The last writer of "migrated" used gateway-2, and that of the others gateway-1.
-        with cluster.connect(name, "gateway-2" if name == "migrated" else "gateway-1") as handle:
+        gateway = "gateway-2" if name == "migrated" else "gateway-1"
+        with cluster.connect(cluster.get_pinned_name(name), gateway) as handle:
+            if commit == FORMAT_1_COMMIT:  # This process is older than the gateways' records.
+                wait_for_format_3(cluster)
+                cluster.run("volume", "handover", name, gateway)
             volumes[name].write(handle, 512, 2 * BLOCK_SIZE, 2000)
     cluster.run("recovery", "reset", "recovery.zone_bandwidth")
     cluster.wait_until_healthy()

@@ -2,6 +2,7 @@
 import subprocess
 import time
 
+import nbd
 import pytest
 
 from harness import (BLOCK_SIZE, CATENA_BINARY, COMMAND_TIMEOUT, HEAL_TIMEOUT,
@@ -19,7 +20,10 @@ def copy_store(source_path, destination_path):
 
 def read_characters(cluster):
     """Returns the first byte of each block of volume v, read by a new client."""
-    client = cluster.connect_client("v")
+    try:
+        client = cluster.connect_client("v", "gateway-2")
+    except nbd.Error:  # The chain has not answered.
+        return None
     data = client.read_data(0, CHECKED_BLOCK_COUNT)
     client.close_connection()
     return data and data[::BLOCK_SIZE].replace(b"\0", b".").decode()
@@ -43,6 +47,7 @@ def discard_writes(cluster):
     require_condition(wait_until(lambda: cluster.try_command("volume", "confirm", "v", head),
                                  HEAL_TIMEOUT, 1),
                       f"`volume confirm` was refused: {cluster.explain_volume('v')}")
+    client = cluster.connect_client("v", "gateway-2")  # The first one saw the discarded writes.
     client.write_blocks("C", 0, 80)
     client.close_connection()
     characters = read_characters(cluster)
@@ -70,6 +75,10 @@ def test_discarded_writes_stay_discarded_after_restart(start_cluster):
     discard_writes(cluster)
     cluster.restart_with_binary(CATENA_BINARY)  # This also starts the two other members.
     assert_discarded_writes_are_absent(cluster)
+
+
+def start_waiting_client(cluster):
+    cluster.start_qemu(cluster.get_qemu_arguments("v"), timeout=0, repeats_open=True)
 
 
 def run_advised_confirmation(cluster, is_member):
@@ -105,7 +114,7 @@ def test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes(cluster_w
     if result.returncode != 0:
         assert "is confirmed, but volume v has not resumed" in result.stderr
         # Only a waiting request keeps the leader asking for a confirmation of the member.
-        cluster.connect_client("v").start_write(bytes(BLOCK_SIZE), CHECKED_BLOCK_COUNT)
+        start_waiting_client(cluster)
         assert wait_until(lambda: get_advised_command()[:2] == ["volume", "confirm"], HEAL_TIMEOUT)
         command = get_advised_command()
         assert command[3] in cluster.get_chain("v")
@@ -118,8 +127,7 @@ def test_discarded_writes_stay_discarded_without_a_full_member(cluster_without_f
     cluster = cluster_without_full_member
 
     # Only a waiting request makes the leader ask for a confirmation of the partial member.
-    client = cluster.connect_client("v")
-    client.start_write(bytes(BLOCK_SIZE), CHECKED_BLOCK_COUNT)
+    start_waiting_client(cluster)
 
     def try_resume_chain():
         run_advised_confirmation(cluster, is_member=True)

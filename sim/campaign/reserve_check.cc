@@ -15,6 +15,9 @@ namespace {
 constexpr std::uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr std::uint64_t kMaxUsedPercent = 95;
 constexpr Duration kSettlingTimeout = 1s;  // Until a store's count of used blocks is exact.
+constexpr Duration kObservationWindow = 30s;
+// In that window: a new copy may join and leave again, each time that its backoff ends.
+constexpr std::uint64_t kMaxChangeCount = 6;
 
 class ReserveCheck {
  public:
@@ -38,7 +41,7 @@ class ReserveCheck {
         overwrite_volumes(Selection::kAll);
       }
     }
-    world_.run_for(40s);
+    check_stalled_chains();
     cluster_.get_network().heal();
     for (const NodeId server : servers) {
       cluster_.start_node(server);
@@ -135,6 +138,26 @@ class ReserveCheck {
         require(false, "I6: recovery has filled {} to used_blocks={} of capacity_blocks={}", server,
                 usage.used_blocks, usage.capacity_blocks);
       }
+    }
+  }
+
+  void check_stalled_chains() {
+    world_.run_for(kObservationWindow / 3);
+    for (Guest& guest : workload_.get_guests()) {
+      if (!guest.is_idle()) {
+        count_probe("sim.volume_stalled_in_full_zone");
+      }
+    }
+    std::map<VolumeId, std::uint64_t> initial_counts;
+    for (const auto& [id, record] : cluster_.get_metadata().get_volumes()) {
+      initial_counts[id] = cluster_.get_monitor().count_activations(id);
+    }
+    world_.run_for(kObservationWindow);
+    for (const Guest& guest : workload_.get_guests()) {
+      const VolumeId id = guest.get_volume().id;
+      const std::uint64_t count = cluster_.get_monitor().count_activations(id) - initial_counts[id];
+      require(guest.is_idle() || count <= kMaxChangeCount,
+              "I8: stalled volume={} had change_count={} without a new fault", id, count);
     }
   }
 

@@ -50,6 +50,9 @@ class InvariantMonitor {
   [[nodiscard]] const MetadataState& get_metadata() const { return metadata_; }
   // Returns whether `server` has sent a report that it has no gaps in `epoch` of `volume`.
   [[nodiscard]] bool has_reported_full(NodeId server, VolumeId volume, Epoch epoch) const;
+  [[nodiscard]] std::size_t count_activations(VolumeId volume) const {
+    return volumes_.at(volume).activations.size();
+  }
   // Returns the number of blocks that hold data after every record that has been committed.
   [[nodiscard]] std::uint64_t count_live_blocks(VolumeId volume) const;
   // Returns the block count of the largest write that waits in the volume's last epoch, or 0.

@@ -110,5 +110,41 @@ TEST_P(OverwrittenCopyTest, GuestsOverwritesOfMissingBlocksKeepTheReserve) {
   workload_->read_volumes();
 }
 
+class FullZoneTest : public ScenarioTest {};
+
+// Temporary members take all space above the reserve, and their volumes then wait.
+TEST_F(FullZoneTest, StalledVolumesKeepTheirChainsInAMassCut) {
+  constexpr std::uint64_t kVolumeCount = 160;
+  constexpr std::uint64_t kBlockCount = 112;
+  constexpr std::uint64_t kWriteSectors = 16 * kSectorsPerBlock;
+  start_cluster({.server_count = 40, .rack_count = 10, .capacity_blocks = 1500});
+  for (std::uint64_t index = 0; index < kVolumeCount; ++index) {
+    fill_volume(kBlockCount);
+  }
+  world_.run_for(30s);
+  const auto get_change_count = [&] {
+    return get_cluster_status(*cluster_).config().completed_chain_changes();
+  };
+  const std::uint64_t initial_count = get_change_count();
+  const std::vector<NodeId> servers = cluster_->list_nodes(Role::kStorage);
+  for (const NodeId server : std::span(servers).first(18)) {
+    cluster_->get_network().isolate(server);
+  }
+  for (std::uint64_t sector = 0; sector < kBlockCount * kSectorsPerBlock; sector += kWriteSectors) {
+    for (Guest& guest : workload_->get_guests()) {
+      guest.write({sector, sector + kWriteSectors});
+    }
+    world_.run_for(1s);
+  }
+  world_.run_for(13s);
+  const std::uint64_t settled_count = get_change_count();
+  world_.run_for(70s);
+  EXPECT_FALSE(workload_->is_idle());
+  EXPECT_LE(settled_count - initial_count, 2 * kVolumeCount);
+  EXPECT_EQ(get_change_count(), settled_count);
+  cluster_->get_network().heal();
+  check_healing();
+}
+
 }  // namespace
 }  // namespace catena::sim

@@ -58,7 +58,10 @@ class ChainMember {
   bool handle_tick(TimePoint now);
   [[nodiscard]] Duration get_stall_duration(TimePoint now) const;
   [[nodiscard]] bool is_out_of_space() const {
-    return (!log_.is_full() && replicator_.is_short_of_space()) || is_map_full();
+    return (!log_.is_full() && get_refused_blocks() != 0) || is_map_full();
+  }
+  [[nodiscard]] std::uint64_t get_refused_blocks() const {
+    return replicator_.get_refused_blocks();
   }
 
  private:

@@ -470,7 +470,11 @@ std::optional<proto::StalledVolume> Replica::find_stall(TimePoint now) const {
   stall.set_volume_id(volume_);
   stall.set_epoch(log_->get_activation().epoch());
   stall.set_stalled_ns(duration.count());
-  stall.set_is_out_of_space(member_ && member_->is_out_of_space());
+  if (member_ && member_->is_out_of_space()) {
+    stall.set_is_out_of_space(true);
+    stall.set_write_bytes(member_->get_refused_blocks() * kBlockSize);
+  }
+  stall.set_uncommitted_bytes(log_->get_uncommitted_blocks() * kBlockSize);
   for (const proto::Member& member : log_->get_activation().members()) {
     const Duration delay = context_.host.get_peer_monitor().get_link_delay(NodeId{member.server()});
     stall.set_link_delay_ns(std::max<std::uint64_t>(stall.link_delay_ns(), delay.count()));

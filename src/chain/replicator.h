@@ -39,8 +39,11 @@ class Replicator {
   [[nodiscard]] bool is_commit_delayable() const {
     return awaited_index_ <= log_.get_commit_index() && !position_.is_tail();
   }
-  // Returns whether this member lacks the space for the credit that the head asks for.
-  [[nodiscard]] bool is_short_of_space() const { return refill_timer_.is_running(); }
+  // Returns the blocks of the write for which this member lacks the space, or 0.
+  [[nodiscard]] std::uint64_t get_refused_blocks() const {
+    return refill_timer_.is_running() && credit_.get_unused() < credit_minimum_ ? credit_minimum_
+                                                                                : 0;
+  }
   // Returns whether the store can take another uncommitted record of this volume.
   [[nodiscard]] bool has_record_space() const;
   // Tells the server's ContentionMonitor of a read or write of this volume.

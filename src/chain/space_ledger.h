@@ -102,6 +102,11 @@ class SpaceLedger {
   // Returns whether the largest write may be refused credit.
   [[nodiscard]] bool is_credit_scarce() const;
   [[nodiscard]] std::uint64_t get_recovery_reservations() const { return claims_.reserved_blocks; }
+  // Returns the blocks that count against the reserve and are neither used nor reserved.
+  [[nodiscard]] std::uint64_t get_pending_blocks() const {
+    return store_.get_space_usage().uncommitted_blocks + claims_.total_blocks -
+           claims_.reserved_blocks;
+  }
 
  private:
   friend class RecoveryAccount;

@@ -31,15 +31,33 @@ ReplicaList select_replicas(const Volume& volume, Predicate predicate) {
   return selected;
 }
 
-// Returns the free space above the reserve, including what copies are expected to need.
+// Returns the space that the server's ledger had for a temporary member at its last heartbeat.
 std::uint64_t get_free_bytes(const Server& server) {
-  return subtract_saturating(server.view.capacity_bytes,
-                             server.view.used_bytes + server.get_floor_bytes(kSpaceReservePercent));
+  const ServerView& view = server.view;
+  return subtract_saturating(view.capacity_bytes, view.used_bytes + view.reserved_bytes +
+                                                      view.pending_bytes +
+                                                      server.get_floor_bytes(kSpaceReservePercent));
+}
+
+// Returns the space that `server` needs to prepare an epoch. A former member may have the records.
+std::uint64_t get_joining_bytes(const Volume& volume, const Server& server,
+                                const SpaceDemand& demand) {
+  const Replica* replica = volume.find_replica(server.index);
+  return replica != nullptr && replica->role == ReplicaRole::kRetained ? 0
+                                                                       : demand.uncommitted_bytes;
+}
+
+// A chain change without this evidence would only leave a replica on one more server.
+bool has_space_for_write(const Volume& volume, const Server& server, const SpaceDemand& demand) {
+  return get_free_bytes(server) >=
+         std::max<std::uint64_t>(get_joining_bytes(volume, server, demand) + demand.write_bytes,
+                                 kBlockSize);
 }
 
 bool has_space_to_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
-  return zone.get_server(replica.server).get_headroom(volume.get_floor_percent(replica)) >=
-         volume.get_allocation_bytes(replica);
+  const Server& server = zone.get_server(replica.server);
+  return subtract_saturating(server.get_headroom(volume.get_floor_percent(replica)),
+                             server.view.pending_bytes) >= volume.get_allocation_bytes(replica);
 }
 
 bool is_present_holder(const Zone& zone, const Replica& replica) {
@@ -327,14 +345,14 @@ void require_verification(const Zone& zone, const Volume& volume, VolumePlan& pl
   }
 }
 
-// Returns a server with any free space as a last resort for a second member, or null.
-// Waiting I/O goes before the space that copies are expected to need, and a replica that has no
+// Returns a server with space for `demand` as a last resort for a second member, or null.
+// Waiting I/O goes before the space that copies have yet to reserve, and a replica that has no
 // space to catch up, or whose copy has kept failing, may still take new writes.
 const Server* find_last_resort_server(const Zone& zone, const Placement& placement,
-                                      const PlacementRequest& request) {
+                                      const PlacementRequest& request, const SpaceDemand& demand) {
   const auto get_rank = [&](const Server& server) {
     const Replica* replica = request.volume->find_replica(server.index);
-    return std::tuple(get_free_bytes(server) == 0,
+    return std::tuple(!has_space_for_write(*request.volume, server, demand),
                       replica != nullptr && zone.now < replica->exclusion_end,
                       placement.count_conflicts(server, request.peers), ~get_free_bytes(server));
   };
@@ -345,11 +363,12 @@ const Server* find_last_resort_server(const Zone& zone, const Placement& placeme
                             std::ranges::count(request.peers, server.index) == 0 &&
                             std::ranges::count(request.excluded, server.view.id) == 0;
     if ((can_return || placement.is_admissible(server, request)) &&
+        get_free_bytes(server) >= get_joining_bytes(*request.volume, server, demand) &&
         (best_server == nullptr || get_rank(server) < get_rank(*best_server))) {
       best_server = &server;
     }
   }
-  if (best_server == nullptr || get_free_bytes(*best_server) > 0) {
+  if (best_server == nullptr || has_space_for_write(*request.volume, *best_server, demand)) {
     return best_server;
   }
   // Reads and trims allocate nothing, so a full server restores them if the chain lacks a member.
@@ -470,7 +489,8 @@ PlannedChain make_chain(const Zone& zone, const Volume& volume, ReplicaList memb
 
 Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placement,
                                        const Volume& volume, std::span<const NodeId> survivors,
-                                       std::span<const NodeId> excluded) {
+                                       std::span<const NodeId> excluded,
+                                       const SpaceDemand& demand) {
   const auto is_listed = [&](std::span<const NodeId> nodes, const Replica& replica) {
     return std::ranges::count(nodes, zone.get_server(replica.server).view.id) > 0;
   };
@@ -496,6 +516,9 @@ Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placem
   for (const Replica* member : members) {
     request.peers.push_back(member->server);
   }
+  request.filter = [&](const Server& server) {
+    return has_space_for_write(volume, server, demand);
+  };
   const bool may_add =
       is_new_volume || (zone.settings.is_temporary_member_enabled && !chain.empty());
   while (may_add && chain.size() < (is_new_volume ? kCopyCount : kMinMemberCount)) {
@@ -513,7 +536,7 @@ Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placem
     chain.push_back({zone.get_server(server).view.id, !is_new_volume});
   }
   if (may_add && !is_new_volume && chain.size() < kMinMemberCount) {
-    if (const Server* server = find_last_resort_server(zone, placement, request)) {
+    if (const Server* server = find_last_resort_server(zone, placement, request, demand)) {
       count_probe("recovery.last_resort_member");
       chain.push_back({server->view.id, true});
     }

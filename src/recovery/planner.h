@@ -50,6 +50,7 @@ PlannedChain make_chain(const Zone& zone, const Volume& volume, ReplicaList memb
 // See RecoveryScheduler::plan_urgent_chain.
 Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placement,
                                        const Volume& volume, std::span<const NodeId> survivors,
-                                       std::span<const NodeId> excluded);
+                                       std::span<const NodeId> excluded,
+                                       const SpaceDemand& demand = {});
 
 }  // namespace catena::recovery

@@ -390,13 +390,14 @@ Result<PlannedChain> RecoveryScheduler::place_volume() const {
 
 Result<PlannedChain> RecoveryScheduler::plan_urgent_chain(VolumeId volume_id,
                                                           std::span<const NodeId> survivors,
-                                                          std::span<const NodeId> excluded) const {
+                                                          std::span<const NodeId> excluded,
+                                                          const SpaceDemand& demand) const {
   const Volume* volume = implementation_->zone.find_volume(volume_id);
   if (volume == nullptr) {
     return make_error(ErrorCode::kNotFound, "volume {} does not exist", volume_id);
   }
   return recovery::plan_urgent_chain(implementation_->zone, implementation_->placement, *volume,
-                                     survivors, excluded);
+                                     survivors, excluded, demand);
 }
 
 RecoveryDecisions RecoveryScheduler::schedule(TimePoint now, bool may_change_chains) {

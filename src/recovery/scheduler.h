@@ -64,10 +64,12 @@ class RecoveryScheduler {
   [[nodiscard]] Result<PlannedChain> place_volume() const;
   // Plans the change of a volume whose I/O waits. Keeps the members in `survivors`, and if they are
   // fewer than two or none is full, adds reachable retained replicas or a temporary member, never
-  // on a server in `excluded`. Returns kUnavailable, with the reason, if it finds no two members.
+  // on a server in `excluded` or without space for `demand`. Returns kUnavailable, with the reason,
+  // if it finds no two members.
   [[nodiscard]] Result<PlannedChain> plan_urgent_chain(VolumeId volume_id,
                                                        std::span<const NodeId> survivors,
-                                                       std::span<const NodeId> excluded = {}) const;
+                                                       std::span<const NodeId> excluded = {},
+                                                       const SpaceDemand& demand = {}) const;
 
   // Call it only while the leadership is certain. With `may_change_chains` false, for example while
   // urgent changes are queued, it returns no chain_requests.

@@ -34,6 +34,8 @@ struct ServerView {
   std::uint64_t disk_id = 0;  // A replica recorded with another disk_id is lost. 0 if unknown.
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;
+  std::uint64_t reserved_bytes = 0;  // See proto::SpaceStatus for this and the next.
+  std::uint64_t pending_bytes = 0;
   std::uint64_t max_replica_count = 0;  // That its store can hold; 0 if unknown.
   // Registered with this leader and sending heartbeats. The scheduler times the hold-down from the
   // call that first reports false.
@@ -50,6 +52,13 @@ struct RecoveryProgress {
   std::optional<Duration> correlation_age;  // Since a fault was last correlated.
   VolumeId scrub_cursor = 0;
   double scrub_credit = 0;  // In volumes.
+};
+
+// What a stalled volume needs of a server that joins it. Both are 0 unless a member has reported
+// them.
+struct SpaceDemand {
+  std::uint64_t uncommitted_bytes = 0;  // To join at all.
+  std::uint64_t write_bytes = 0;        // For the write that waits behind those.
 };
 
 struct PlannedMember {

@@ -455,6 +455,7 @@ proto::SpaceStatus ReplicaTable::make_space_status() const {
   // One slot holds the server's own metadata.
   status.set_max_replica_count(std::min(usage.max_replica_count - 1, kMaxReplicaCount));
   status.set_reserved_bytes(context_.ledger.get_recovery_reservations() * kBlockSize);
+  status.set_pending_bytes(context_.ledger.get_pending_blocks() * kBlockSize);
   status.set_is_credit_scarce(context_.ledger.is_credit_scarce());
   return status;
 }

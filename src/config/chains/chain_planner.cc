@@ -164,12 +164,13 @@ ChainPlan plan_replacement(const ChainTable& chains, const VolumeState& volume,
   for (const NodeId survivor : survivors) {
     std::ranges::copy(chains.health.list_unlinked_servers(survivor), std::back_inserter(excluded));
   }
-  return make_plan(chains.scheduler.plan_urgent_chain(volume.id, survivors, excluded));
+  return make_plan(
+      chains.scheduler.plan_urgent_chain(volume.id, survivors, excluded, volume.stall.demand));
 }
 
-// A partial member that cannot grant the head's whole window is avoided, but may have space for the
-// waiting write. If no server can replace such members, the one with the most free space stays, so
-// that the others no longer withhold credit. Returns nullopt unless that shortens the chain.
+// If no server can replace the partial members that are out of space, the one with the most free
+// space stays, so that the others no longer withhold credit. Returns nullopt unless that shortens
+// the chain.
 std::optional<PlannedChain> keep_emptiest_partial_member(const ChainTable& chains,
                                                          const VolumeState& volume,
                                                          ServerList survivors) {

@@ -81,6 +81,8 @@ void ChainTable::publish_server(const ServerState& server) {
                            .disk_id = record.disk_id(),
                            .capacity_bytes = record.capacity_bytes(),
                            .used_bytes = server.heartbeat.space().used_bytes(),
+                           .reserved_bytes = server.heartbeat.space().reserved_bytes(),
+                           .pending_bytes = server.heartbeat.space().pending_bytes(),
                            .max_replica_count = server.heartbeat.space().max_replica_count(),
                            .is_reachable = is_commandable(server),
                            .is_lost = is_disk_lost(server, record.disk_id()),

@@ -71,9 +71,13 @@ void StallReports::handle_report(NodeId reporter, VolumeState& volume,
   }
   if (is_from_member) {
     report_links(reporter, volume, report);
+    if (find_member(record, reporter)->is_full()) {
+      stall.demand.uncommitted_bytes = report.uncommitted_bytes();
+    }
   }
   if (report.is_out_of_space() && is_from_member) {
     count_probe("config.member_out_of_space");
+    stall.demand.write_bytes = report.write_bytes();
     avoid_server(chains_, volume, reporter);
   }
   if ((!volume.change || volume.change->is_delegated) && now >= stall.evaluation_time &&

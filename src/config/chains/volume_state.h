@@ -56,6 +56,7 @@ struct Stall {
   TimePoint evaluation_time = kDistantPast;  // Reports with nothing new cause none earlier.
   std::uint32_t waiting_request_count = 0;   // The highest that was reported.
   Duration link_delay{};                     // The longest that was reported.
+  SpaceDemand demand;                        // As last reported.
   bool is_reported_by_member = false;
   std::vector<NodeId> suspects;  // Named as unreachable by a reporter.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "wire/grant.h"
 
 namespace catena::recovery {
@@ -67,8 +68,15 @@ void BudgetAccount::remove_grant(std::uint64_t rate, std::uint64_t preferred_bur
     peak_second_ = second;
   }
   peak_burst_bytes_[0] = std::max(peak_burst_bytes_[0], burst_bytes_);
+  const std::uint64_t burst_bytes = get_grant_burst_bytes(rate, preferred_burst_bytes);
+  CATENA_CHECK(grant_count_ == 1
+                   ? rate == rate_ && burst_bytes == burst_bytes_
+                   : grant_count_ != 0 && rate <= rate_ && burst_bytes <= burst_bytes_,
+               "a grant with rate={} burst_bytes={} leaves an account with grant_count={} rate={} "
+               "burst_bytes={}",
+               rate, burst_bytes, grant_count_, rate_, burst_bytes_);
   rate_ -= rate;
-  burst_bytes_ -= get_grant_burst_bytes(rate, preferred_burst_bytes);
+  burst_bytes_ -= burst_bytes;
   --grant_count_;
 }
 
@@ -122,6 +130,9 @@ bool BandwidthLedger::is_blocking(const Route& running, const Route& waiting,
 void BandwidthLedger::add_grant(const Route& route, std::uint64_t rate) {
   for (const Charge& charge : list_charges(route)) {
     charge.account->add_grant(rate, route.preferred_burst_bytes);
+    CATENA_CHECK(charge.account->get_rate() <= charge.budget,
+                 "a grant with rate={} raises an account to rate={} above budget={}", rate,
+                 charge.account->get_rate(), charge.budget);
   }
 }
 

@@ -21,6 +21,7 @@ class BudgetAccount {
   void remove_grant(std::uint64_t rate, std::uint64_t preferred_burst_bytes, TimePoint now);
 
   [[nodiscard]] std::uint64_t get_granted_rate() const { return rate_; }
+  [[nodiscard]] std::uint64_t get_rate() const { return rate_; }
   [[nodiscard]] std::size_t get_grant_count() const { return grant_count_; }
 
  private:

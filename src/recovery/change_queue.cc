@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "wire/grant.h"
 
@@ -104,6 +105,10 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
     in_flight_window_bytes_ -= is_expired ? entry.second.window_bytes : 0;
     return is_expired;
   });
+  CATENA_CHECK((!in_flight_.empty() || in_flight_window_bytes_ == 0) &&
+                   (!blocked_volumes_.empty() || blocked_bytes_ == 0),
+               "in_flight_window_bytes={} blocked_bytes={} belong to no volume",
+               in_flight_window_bytes_, blocked_bytes_);
   window_.begin_round(is_limited_);
   if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
     admit_new_copies();
@@ -287,6 +292,13 @@ ServerIndex ChangeQueue::choose_merge_destination(const Volume& volume, const Vo
 }
 
 void ChangeQueue::request_change(Volume& volume, PlannedChain members, ChangeReason reason) {
+  const auto is_unique = [&](const PlannedMember& member) {
+    return std::ranges::count(members, member.server, &PlannedMember::server) == 1;
+  };
+  CATENA_CHECK(!volume.is_changing && members.size() >= kMinMemberCount &&
+                   std::ranges::all_of(members, is_unique),
+               "volume={} with is_changing={} is planned with member_count={}", volume.id,
+               volume.is_changing, members.size());
   requests_.push_back({volume.id, std::move(members), reason});
   changes_.erase(volume.id);
   finish_change(volume.id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "recovery/damage.h"
 #include "wire/grant.h"
@@ -200,6 +201,9 @@ void CopyQueue::enqueue(const Key& key, Copy& copy) {
 }
 
 void CopyQueue::dequeue(const Key& key, Copy& copy) {
+  CATENA_CHECK(copy.window_bytes <= waiting_window_bytes_[copy.priority.urgency],
+               "volume={} waits with window_bytes={} of total={}", key.volume_id, copy.window_bytes,
+               waiting_window_bytes_[copy.priority.urgency]);
   waiting_window_bytes_[copy.priority.urgency] -= std::exchange(copy.window_bytes, 0);
   waiting_.erase({copy.priority, key});
 }
@@ -560,6 +564,9 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
 
 void CopyQueue::issue_grant(const Key& key, Copy& copy, const Volume& volume, const Route& route,
                             std::uint64_t rate) {
+  CATENA_CHECK(copy.grant_id == 0 && rate != 0 && route.source != route.destination && may_grant(),
+               "volume={} with grant_id={} gets rate={} from server={} to server={}", volume.id,
+               copy.grant_id, rate, route.source, route.destination);
   const Replica& destination = *volume.find_replica(key.destination);
   dequeue(key, copy);
   copy.grant_id = next_grant_id_++;

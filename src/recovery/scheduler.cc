@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "recovery/catch_up_space.h"
 #include "recovery/change_queue.h"
 #include "recovery/copy_queue.h"
@@ -166,6 +167,9 @@ class RecoveryScheduler::Implementation {
     request_statuses(*volume, plan, decisions);
     request_holder_statuses(*volume, decisions);
     for (const Replica* replica : plan.deletions) {
+      CATENA_CHECK(!replica->is_member() && volume->copy_count >= kMinMemberCount,
+                   "I5: volume={} with copy_count={} deletes a replica with is_member={}", id,
+                   volume->copy_count, replica->is_member());
       decisions.deletions.push_back({id, zone.get_server(replica->server).view.id});
       volume->find_replica(replica->server)->exclusion_end = zone.now + kDeletionTimeout;
     }

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/check.h"
 #include "base/prefetch.h"
 #include "wire/codec.h"
 #include "wire/grant.h"
@@ -475,6 +476,8 @@ void Zone::count_chain(const Volume& volume, int sign) {
   servers_[members.back().server].tail_count += sign;
   for (const Replica& member : members) {
     Server& server = servers_[member.server];
+    CATENA_CHECK(sign > 0 || server.member_count != 0, "volume={} leaves {}, which has no member",
+                 volume.id, server.view.id);
     server.member_count += sign;
     member_count_ += sign;
     for (const Replica& other : members) {
@@ -506,8 +509,14 @@ void Zone::count_volume(const Volume& volume, int sign) {
   counts_.remaining_bytes += factor * volume.uncopied_bytes;
   counts_.temporary_member_count += factor * volume.temporary_count;
   for (const Replica& replica : volume.replicas) {
-    servers_[replica.server].inbound_bytes += factor * replica.inbound_bytes;
-    servers_[replica.server].missed_bytes += factor * replica.missed_bytes;
+    Server& server = servers_[replica.server];
+    CATENA_CHECK(sign > 0 || (replica.inbound_bytes <= server.inbound_bytes &&
+                              replica.missed_bytes <= server.missed_bytes),
+                 "volume={} has inbound_bytes={} missed_bytes={}, but {} only {} and {}", volume.id,
+                 replica.inbound_bytes, replica.missed_bytes, server.view.id, server.inbound_bytes,
+                 server.missed_bytes);
+    server.inbound_bytes += factor * replica.inbound_bytes;
+    server.missed_bytes += factor * replica.missed_bytes;
   }
 }
 

@@ -39,7 +39,8 @@ then speaks NBD is older than the file too.
 | Compare the file's wall clock time with that of the name's first use, as 0.2.1 did | Compares two hosts' clocks, and took four times in every volume's record. |
 | The leader says "the zone has never had a volume" | A race: a script creates a volume within the second between two polls of a gateway. |
 | The file stores the next volume id at its first contact | Also serves old processes on a gateway that was added later, but needs a history of names again. |
-| The leader says how long ago it created the first volume, on its monotonic clock | Chosen. The gateway adds the round trip and compares on its boot clock. A later leader says nothing, which errs towards refusing. |
+| The leader says how long ago it created the first volume, on its monotonic clock | Built first. 32 of 100 scripts were refused right after `dev up`, because the gateway still asked a follower, and a new leader would never have known. |
+| The time of the first volume is committed, and every replica states its age | Chosen. The gateway adds the round trip and compares on its boot clock. It rests on the config hosts' wall clocks, but only a lag beyond the zone's age at the file's creation misleads it. |
 
 At first an empty config store counted as a zone without volumes. A test with real processes then lost both the file and etcd, and a running machine read the
 next volume of its name. Requiring a term was not enough either, because a rebuild starts one. The bootstrap now leaves a mark.

@@ -156,12 +156,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   }
 
   std::vector<VolumeId> apply_commit(const MetadataBatch& changes) override {
-    const bool was_unused = gateways_.is_zone_unused();
     std::vector<VolumeId> changed = committed_.apply_changes(changes);
-    if (leader_ && was_unused && !gateways_.is_zone_unused() &&
-        committed_.get_cluster().rebuild_time() == 0) {
-      gateways_.mark_first_volume();
-    }
     status_.set_has_seen_commit(true);
     // The operator may replace a store that is rolled back with the current one.
     if (const proto::ClusterRecord& cluster = committed_.get_cluster(); !cluster.is_rolled_back()) {
@@ -407,7 +402,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       const bool is_leadership_unconfirmed =
           (!entry.body.lookup_names().empty() || entry.body.has_listing()) &&
           !(leader_ && leader_->renew_authority());
-      return gateways_.answer_request(entry.sender, entry.body, leader_ != nullptr,
+      return gateways_.answer_request(entry.sender, entry.body, options_.get_unix_time(),
                                       is_leadership_unconfirmed);
     });
     if (!reports_.empty() || !registrations_.empty() || !gateway_requests_.empty()) {

@@ -35,7 +35,7 @@ class ConfigClient {
     virtual void handle_zone_format(Format format) = 0;
     virtual void handle_volume(const proto::Volume& volume) = 0;
     virtual void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) = 0;
-    // The zone's first volume is at most this old, or it has had none.
+    // The zone's first volume is at most this old.
     virtual void handle_first_volume_age(Duration age) = 0;
     // Adds the volumes that were last reported at least `interval` ago.
     virtual void collect_activity(Duration interval, proto::GuestReport& report) = 0;

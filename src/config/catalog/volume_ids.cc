@@ -35,10 +35,13 @@ void Catalog::start_id_range() {
 }
 
 VolumeId Catalog::allocate_volume_id() {
+  proto::ClusterRecord& cluster = committer_.get_cluster();
+  if (cluster.is_bootstrapped() && cluster.last_volume_id() == 0 && cluster.rebuild_time() == 0) {
+    cluster.set_first_volume_time(options.get_unix_time());
+  }
   if (!std::exchange(has_id_range_, true)) {
     start_id_range();
   }
-  proto::ClusterRecord& cluster = committer_.get_cluster();
   cluster.set_last_volume_id(cluster.last_volume_id() + 1);
   return cluster.last_volume_id();
 }

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxListingScanCount = 4096;
 }  // namespace
 
 std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::GatewayRequest& request,
-                                             bool is_leader, bool is_leadership_unconfirmed) {
+                                             double unix_time, bool is_leadership_unconfirmed) {
   Gateway& entry = gateways_[gateway];
   if (entry.subscription_id == 0) {
     entry.subscription_id = loop_.get_random() | 1U;
@@ -48,9 +48,9 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
       (*update.message.mutable_gateway_hosts())[id] = std::move(host);
     }
   }
-  if (first_volume_time_ || (is_leader && is_zone_unused())) {
-    const TimePoint now = loop_.get_time();
-    update.message.set_first_volume_age_ns((now - first_volume_time_.value_or(now)).count());
+  if (const double time = state_.get_cluster().first_volume_time();
+      time != 0 && time <= unix_time) {
+    update.message.set_first_volume_age_ns(from_seconds(unix_time - time).count());
   }
   const std::size_t listed_count =
       request.has_listing() ? add_listing(request.listing(), update.message) : 0;
@@ -144,11 +144,6 @@ void GatewayDirectory::publish_missing_volumes() {
   }
   std::ranges::sort(missing);
   publish_changes(missing);
-}
-
-bool GatewayDirectory::is_zone_unused() const {
-  const proto::ClusterRecord& cluster = state_.get_cluster();
-  return cluster.is_bootstrapped() && cluster.last_volume_id() == 0 && cluster.rebuild_time() == 0;
 }
 
 void GatewayDirectory::publish_leader(NodeId leader) {

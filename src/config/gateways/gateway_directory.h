@@ -25,7 +25,7 @@ class GatewayDirectory {
       : loop_(loop), transport_(transport), state_(state) {}
 
   // Returns the number of records that it read.
-  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request, bool is_leader,
+  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request, double unix_time,
                              bool is_leadership_unconfirmed);
   void reject_request(NodeId gateway, std::uint64_t request_id, Duration retry_after);
   void remove_gateway(NodeId gateway);
@@ -34,10 +34,6 @@ class GatewayDirectory {
   void publish_changes(std::span<const VolumeId> volumes);
   // Tells subscribers about the deleted volumes whose records this replica never had.
   void publish_missing_volumes();
-  // Returns whether the zone has never had a volume. Only a bootstrap is evidence of that.
-  [[nodiscard]] bool is_zone_unused() const;
-  // This replica, as the leader, has just committed the zone's first volume.
-  void mark_first_volume() { first_volume_time_ = loop_.get_time(); }
   void publish_leader(NodeId leader);
   // Each gateway learns of it with its next update.
   void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
@@ -112,7 +108,6 @@ class GatewayDirectory {
   NodeId leader_ = NodeId::kNone;
   bool is_backlogged_ = false;
   Duration activity_interval_{};
-  std::optional<TimePoint> first_volume_time_;
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;
   std::map<NodeId, LostShard> lost_shards_;       // Since the last change of the leader.

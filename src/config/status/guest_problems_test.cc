@@ -52,7 +52,7 @@ TEST_F(GuestProblemsTest, GatewayIsUnknownUntilEachShardHasReported) {
   committed_.apply_changes({{make_gateway_key(gateway), record.SerializeAsString()}});
   proto::GatewayRequest request;
   request.set_shard_count(2);
-  gateways_.answer_request(gateway, request, /*is_leader=*/true,
+  gateways_.answer_request(gateway, request, /*unix_time=*/0,
                            /*is_leadership_unconfirmed=*/false);
   leader_.registry.handle_report(gateway, {});
   EXPECT_THAT(list_guest_problems(zone_), has_kind("gateway_unknown"));

@@ -26,6 +26,11 @@ The heal deadline counts its bytes.
 every gap as [0, 1), so no copy looked new and every move was followed by a scrub. It now reports gaps as servers do, and all four pass
 with their limits unchanged.
 
-**What remains.** Damage on every member after that read is damage on every copy, which [the guarantees](../../docs/guarantees.md#limits) state.
+**Found in review.** A periodic scrub that had begun before the replacement counted as the verification, and a verification resumed at its cursor. A
+periodic scrub no longer counts, and `Grant.min_scrub_grant_id` makes the replica repeat a pass that began under an earlier grant.
 
-**Test.** `FormerCopyOutlastsUndetectedDamageOnEveryMember`. Without the rule, its guest gets EIO.
+**What remains.** Damage on every member after that read is damage on every copy, which [the guarantees](../../docs/guarantees.md#limits) state.
+The flag is cleared only when the last surplus replica is gone, so one read serves every replacement that overlaps with the first.
+
+**Test.** `FormerCopyOutlastsUndetectedDamageOnEveryMember`. Without the rule, its guest gets EIO. For the earlier scrub:
+`ScrubThatBeganBeforeTheReplacementDoesNotVerifyIt` and `VerificationRepeatsTheBlocksOfAnInterruptedScrub`.

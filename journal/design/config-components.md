@@ -29,5 +29,8 @@ allocated further revisions.
 A script made the mechanical part of the change, so that it could be repeated on each new state of the main branch. The digests of the simulator's
 seeds 1 to 200, which cover the time, the endpoints and the size of every message, are equal before and after.
 
+`config_storm --servers 300 --cut-off 90 --volumes 20000` took 2.0 to 2.5 s of user time before, and 2.0 to 2.8 s afterwards, in 8 alternating runs on a
+loaded machine. The second build also had the other changes of that hour. A difference below about 10% would not show.
+
 Two differences are outside of what the simulator does. `catena server add --address` now regroups the hosts at once; before, that waited for a
 registration with another address or host name. In a rolled-back store, a changed record now updates the servers' lists of volumes.

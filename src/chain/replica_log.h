@@ -91,9 +91,9 @@ class ReplicaLog {
   // The block at which an interrupted scrub resumes, or 0. Not durable.
   [[nodiscard]] std::uint64_t get_scrub_cursor() const { return scrub_cursor_; }
   void set_scrub_cursor(std::uint64_t block) { scrub_cursor_ = block; }
-  // The term of the leader under which that scrub began.
-  [[nodiscard]] std::uint64_t get_scrub_term() const { return scrub_term_; }
-  void set_scrub_term(std::uint64_t term) { scrub_term_ = term; }
+  // The grant under which that scrub began.
+  [[nodiscard]] std::uint64_t get_scrub_grant_id() const { return scrub_grant_id_; }
+  void set_scrub_grant_id(std::uint64_t id) { scrub_grant_id_ = id; }
 
   // Returns the blocks that are known to be unreadable here. Beyond a limit on the number of
   // intervals, it also includes the blocks between the closest ones.
@@ -128,7 +128,7 @@ class ReplicaLog {
   proto::ReplicaMetadata metadata_;
   IntervalSet gaps_;
   std::uint64_t scrub_cursor_ = 0;
-  std::uint64_t scrub_term_ = 0;
+  std::uint64_t scrub_grant_id_ = 0;
   IntervalSet damaged_blocks_;
   IntervalSet observed_damaged_blocks_;  // Without the joined ones. Not durable.
   std::uint64_t damage_sequence_ = 0;

@@ -27,7 +27,7 @@ void Scrub::select_remaining_blocks() {
   }
   remaining_blocks_ = {{get_log().get_scrub_cursor(), kMaxVolumeBlockCount}};
   if (get_log().get_scrub_cursor() == 0) {
-    get_log().set_scrub_term(get_grant().id() >> kGrantTermShift);
+    get_log().set_scrub_grant_id(get_grant().id());
     get_context().store.scrub_metadata(get_log().get_volume());
     get_log().clear_repair_sources();
   }
@@ -45,8 +45,9 @@ void Scrub::compare_next_range() {
     get_log().set_scrub_cursor(
         remaining_blocks_.empty() ? 0 : remaining_blocks_.get_intervals().front().begin);
     // A new leader does not resume the scrubs of its predecessor, so its grant is for the next one.
-    if (remaining_blocks_.empty() &&
-        get_log().get_scrub_term() != get_grant().id() >> kGrantTermShift) {
+    const std::uint64_t min_grant_id = std::max(
+        get_grant().id() >> kGrantTermShift << kGrantTermShift, get_grant().min_scrub_grant_id());
+    if (remaining_blocks_.empty() && get_log().get_scrub_grant_id() < min_grant_id) {
       select_remaining_blocks();
     }
   }

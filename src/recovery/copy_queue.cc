@@ -120,9 +120,13 @@ void CopyQueue::add_scrub(const Volume& volume) {
 void CopyQueue::add_verification(const Volume& volume, const Replica& member) {
   const Key key{volume.id, member.server, proto::Grant::SCRUB};
   if (copies_.contains(key) && is_periodic(key)) {
-    remove_copy(key);  // The replica continues at its cursor.
+    remove_copy(key);
   }
+  const bool is_new = !copies_.contains(key);
   add_or_update_copy(key, volume, member, volume.get_urgency(volume.copy_count));
+  if (is_new) {
+    copies_.at(key).min_scrub_grant_id = next_grant_id_;
+  }
 }
 
 void CopyQueue::queue_due_scrubs(VolumeId volume_id) {
@@ -246,7 +250,7 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
     record_completion(grant);
   } else if (key.kind == proto::Grant::REPAIR) {
     record_repair(grant, copy, report.status());
-  } else if (is_scrub(key.kind) && is_finished) {
+  } else if (is_scrub(key.kind) && is_finished && !grant.is_periodic) {
     record_verification(key);
   } else if (is_backfill(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
     record_failure(grant, copy, report.state() == proto::GrantReport::OUT_OF_SPACE);
@@ -675,6 +679,7 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
     message.set_optional_bytes_per_second(
         static_cast<std::uint64_t>((1 - share) * static_cast<double>(grant.rate)));
     message.set_preferred_burst_bytes(grant.route.preferred_burst_bytes);
+    message.set_min_scrub_grant_id(copies_.at(grant.key).min_scrub_grant_id);
     message.set_reserve_bytes(grant.reserve_bytes);
     message.set_reserve_floor_bytes(grant.reserve_floor_bytes);
     if (const Replica* source =

@@ -69,8 +69,9 @@ class CopyQueue {
     Priority priority;
     std::uint64_t remaining_bytes = 0;  // Upper bound.
     std::uint64_t expected_bytes = 0;
-    std::uint64_t window_bytes = 0;  // Its share of waiting_window_bytes_.
-    std::uint64_t grant_id = 0;      // 0 while it waits.
+    std::uint64_t window_bytes = 0;        // Its share of waiting_window_bytes_.
+    std::uint64_t grant_id = 0;            // 0 while it waits.
+    std::uint64_t min_scrub_grant_id = 0;  // Of a verification: earlier reads do not count.
     TimePoint retry_time;
     std::uint32_t failure_count = 0;
     ServerIndex failed_source = kNoServer;

@@ -10,6 +10,7 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::Field;
 using ::testing::IsEmpty;
+using ::testing::Not;
 using ::testing::UnorderedElementsAre;
 
 constexpr VolumeId kVolume = 1;
@@ -412,6 +413,34 @@ TEST_F(PlannerTest, FailedScrubIsRepeated) {
     return false;
   });
   EXPECT_EQ(grant_count, 4 * kCopyCount);
+}
+
+TEST_F(PlannerTest, ScrubThatBeganBeforeTheReplacementDoesNotVerifyIt) {
+  for (std::uint32_t number = 1; number <= kCopyCount; ++number) {
+    add_member(number);
+  }
+  scheduler_.set_settings({});
+  scheduler_.restore_progress({.scrub_credit = 1});
+  const auto finish_grant = [this](const proto::Grant& grant) {
+    proto::GrantReport report;
+    report.set_id(grant.id());
+    report.set_state(proto::GrantReport::FINISHED);
+    scheduler_.handle_grant_report(NodeId{grant.destination()}, report, now_);
+  };
+  const std::vector<proto::Grant> periodic_grants =
+      fail_grants_until([](const auto& decisions) { return !decisions.grants.empty(); }).grants;
+  ASSERT_THAT(periodic_grants, Not(IsEmpty()));
+  add_retained(4);
+  std::ranges::for_each(periodic_grants, finish_grant);
+
+  const RecoveryDecisions decisions = schedule();
+  EXPECT_THAT(decisions.deletions, IsEmpty());
+  const auto verification =
+      std::ranges::find_if(decisions.grants, &proto::Grant::min_scrub_grant_id);
+  ASSERT_NE(verification, decisions.grants.end());
+  EXPECT_GT(verification->min_scrub_grant_id(), periodic_grants.back().id());
+  finish_grant(*verification);
+  EXPECT_THAT(schedule().deletions, ElementsAre(Field(&ReplicaDeletion::server, get_node(4))));
 }
 
 // The new copy may find blocks that are damaged on both members.

@@ -331,6 +331,19 @@ TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
   EXPECT_EQ(read_block(2, 0)->error(), ReplyStatus::kDamaged);
 }
 
+TEST_F(StorageServerTest, VerificationRepeatsTheBlocksOfAnInterruptedScrub) {
+  write_blocks(0, 1, 'a');
+  for (std::uint64_t block = 2; block < 200; block += 2) {
+    write_blocks(block, 1, 'b');
+  }
+  get_world().run_for(1s);
+  ASSERT_NE(run_grant(0, 2, 64 * kKiB, 2s, proto::Grant::SCRUB).state(),
+            proto::GrantReport::FINISHED);
+  corrupt_block(2, 'a');
+  require_new_scrub_pass();
+  EXPECT_EQ(run_grant(0, 2, kFastRate, 5s, proto::Grant::SCRUB).copied_bytes(), kBlockSize);
+}
+
 // The scripted leader assigns no bandwidth to such repairs.
 TEST_F(StorageServerTest, RepairsWithoutAnAssignedBandwidthTakeASecondEach) {
   const std::string fills = "abcde";

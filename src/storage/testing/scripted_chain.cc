@@ -241,6 +241,7 @@ proto::GrantReport ScriptedChain::run_grant(std::uint32_t source, std::uint32_t 
   proto::Grant& grant = *commands.add_grants();
   grant.set_id(++grant_count_);
   grant.set_kind(kind);
+  grant.set_min_scrub_grant_id(min_scrub_grant_id_);
   grant.set_accepts_lost_blocks(!unrepairable_blocks_.empty());
   *grant.mutable_unrepairable_blocks() = encode_intervals(unrepairable_blocks_);
   grant.set_volume_id(kVolume);

@@ -55,6 +55,8 @@ class ScriptedChain {
                                std::uint64_t bytes_per_second, Duration duration,
                                proto::Grant::Kind kind = proto::Grant::BACKFILL,
                                std::uint64_t optional_bytes_per_second = 0);
+  // Makes later scrubs repeat what the earlier ones have read.
+  void require_new_scrub_pass() { min_scrub_grant_id_ = grant_count_ + 1; }
   // Lets later grants copy `blocks` as lost.
   void declare_unrepairable(IntervalSet blocks) { unrepairable_blocks_ = std::move(blocks); }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
@@ -127,6 +129,7 @@ class ScriptedChain {
   std::uint64_t request_count_ = 0;
   std::uint64_t ownership_request_count_ = 0;
   std::uint64_t grant_count_ = 0;
+  std::uint64_t min_scrub_grant_id_ = 0;
   IntervalSet unrepairable_blocks_;
   std::uint64_t read_count_ = 0;
   Contention last_contention_ = Contention::kNone;  // Of the last write reply.

@@ -143,3 +143,24 @@ An independent reader (a model) compared each changed check with its predecessor
 Two new expected failures could end in a setup error, and now wait for a leader. Two risks remain. By reading,
 `test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes` fails if a merge takes over 8 s, and one drill's
 [ENOSPC](../bugs/uneven-drill-prefill.md) is open. The fix for [late etcd founders](../bugs/late-etcd-founders-wait-for-each-other.md) has no test that forces its order.
+
+## Changes from `c874eb1` to exclusive ownership
+
+A reader who wrote none of them (a model) compared the changed and deleted tests with what they had asserted, and read the fixes of the known
+losses. For the tests of fencing, only the lists of scenarios were compared, with a few bodies. The verdicts come from reading.
+
+| Change | Verdict |
+|---|---|
+| Tests that ran nodes of 0.1.0 or 0.2.0 are deleted, or open archives of their data | Stored data is still checked. Sessions of format 1 are now covered only by the archives and by unit tests. The archives of full map areas hold one repeated byte, so they would not reveal two swapped blocks. |
+| Two system tests that repeated their setup are simulated | As strict, except that `fsck` on a damaged uncommitted record is checked in the library and not as a command. |
+| The tests of fencing are replaced by those of ownership | No scenario was found missing, other than those of start ids, cookie bases and the order of arrival, which no longer exist. |
+| One seed in 32 runs only the check of the space reserve | A campaign has 3% fewer seeds of the other kind than its count says. |
+| The test harness sets `open-timeout=0` | Most system tests therefore do not use the printed arguments unchanged. |
+| Known issues that asserted a fault now assert its fix; new zones are bootstrapped | Stricter, or unchanged. |
+
+| Fix | Finding |
+|---|---|
+| Former copies | An earlier scrub counted as the verification. [Fixed.](../bugs/former-copy-deleted-unverified.md) |
+| Ownership | No way was found for an outdated client to write. A client that a rollback has stopped sends `RELEASE` again after each restart of its gateway, which can release an idle successor with the same number until that writes. |
+| Freshness stamps | No missed loss was found. A loss that 0.2.1 recorded has no epoch, so a divergent replica that reports later replaces its cause. |
+| Pending size, expected ids, bootstrap, space ledger, memory of requests | Nothing found. |

@@ -24,3 +24,15 @@ penalty stopped short of a drain.
 minutes since. The joins of many volumes that fail in one brief fault therefore count once.
 
 **Test.** `ScenarioTest.FirstFailedJoinDoesNotEvictAServerThatHasRestarted`.
+
+## A server with one eviction or none was never replaced
+
+**Found by** the simulator, in 3 of 2,500 seeds, and in seed 5002137.
+
+**Cause.** The fix needed a penalty above that of one eviction. A second eviction usually came from the rejoins in the first seconds, which the
+leader [now refuses](rejoin-of-an-avoided-server.md). A server whose links fail while it is in no chain never had such a penalty.
+
+**Fix.** Joins that fail for over 15 s evict the server whatever its penalty, unless a change with it as a member has completed meanwhile.
+Counting failures instead would evict a server under overload, when some of its many joins time out.
+
+**Test.** `ScenarioTest.ServerWithoutAPenaltyIsReplacedIfEveryJoinFails`, which fails without the fix.

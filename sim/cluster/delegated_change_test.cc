@@ -141,6 +141,25 @@ TEST_F(ScenarioTest, FirstFailedJoinDoesNotEvictAServerThatHasRestarted) {
   EXPECT_EQ(get_probe_counts()["config.server_evicted"], eviction_count);
 }
 
+// The server has left the chain before its links fail, so only its joins reveal that.
+TEST_F(ScenarioTest, ServerWithoutAPenaltyIsReplacedIfEveryJoinFails) {
+  const NodeId server = start_with_volume({.replace_delay = 30s}).back();
+  cluster_->stop_node(server, StopMode::kCrash);
+  complete_write(kFirstBlock);
+  for (const NodeId peer : cluster_->list_nodes(Role::kStorage)) {
+    cluster_->get_network().partition(server, peer);
+  }
+  cluster_->start_node(server);
+  EXPECT_TRUE(world_.run_until(
+      [&] {
+        const std::vector<NodeId> chain = get_chain();
+        return chain.size() == 3 && std::ranges::count(chain, server) == 0;
+      },
+      3min));
+  cluster_->get_network().heal();
+  check_healing();
+}
+
 TEST_F(ScenarioTest, MemberThatLeftWithoutTheLeadersKnowledgeIsNoWitness) {
   const NodeId drained_server = start_with_volume({.server_count = 7, .rack_count = 7})[1];
   start_drain(drained_server);

@@ -25,6 +25,8 @@ constexpr int kAbandonFactor = 20;
 
 constexpr Duration kWitnessRetryDelay = 2s;
 constexpr Duration kJoinFailureWindow = 180s;
+// Spans three attempts that have backed off.
+constexpr Duration kPersistentJoinFailureDuration = 15s;
 
 // Returns `server` if a report of its current process for `epoch` is expected.
 Participant* find_reporter(VolumeState& volume, const ServerState& server, Epoch epoch) {
@@ -212,12 +214,16 @@ void evict_link_end(ChainTable& chains, VolumeState& volume, const ServerState& 
   ServerInventory& inventory = chains.get_inventory(faulty.id);
   if (now - std::exchange(inventory.last_join_failure_time, now) > kJoinFailureWindow) {
     inventory.first_join_failure_time = now;
+    inventory.persistent_join_failure_time = now;
   }
+  inventory.persistent_join_failure_time = std::min(inventory.persistent_join_failure_time, now);
   // Retries that have backed off are too far apart to confirm the failure of a link.
+  const bool is_persistent =
+      now - inventory.persistent_join_failure_time > kPersistentJoinFailureDuration;
   const bool is_repeated = now - inventory.first_join_failure_time >
                                kUnresponsiveFactor * chains.get_failure_timeout() &&
-                           faulty.penalty > kEvictionPenalty && is_commandable(joining) &&
-                           is_commandable(source);
+                           (faulty.penalty > kEvictionPenalty || is_persistent) &&
+                           is_commandable(joining) && is_commandable(source);
   if (is_repeated ||
       std::ranges::count(chains.health.list_unlinked_servers(joining.id), source.id) != 0) {
     chains.get_actions().evict_server(faulty.id, "it cannot reach its chain neighbors");
@@ -334,6 +340,9 @@ void finish_change(ChainTable& chains, VolumeState& volume, proto::ChainDecision
                "volume={} in epoch={} takes the successor of epoch={}", volume.id,
                volume.record.volume().epoch(), decision.previous_epoch());
   volume.change.reset();
+  for (const proto::Member& member : decision.members()) {
+    chains.get_inventory(NodeId{member.server()}).persistent_join_failure_time = TimePoint::max();
+  }
   chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& record) {
     apply_decision(*record.mutable_volume(), std::move(decision));
     if (record.pending_size_bytes() <= record.volume().spec().size_bytes()) {

@@ -35,6 +35,8 @@ struct ServerInventory {
   // Of the latest series of failed joins in which it was the suspected end of the link.
   TimePoint first_join_failure_time = kDistantPast;
   TimePoint last_join_failure_time = kDistantPast;
+  // Of the first of them since it was a member in a completed change.
+  TimePoint persistent_join_failure_time = TimePoint::max();
 };
 
 // What ChainController reads and changes. All of it must outlive the controller.

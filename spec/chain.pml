@@ -20,6 +20,8 @@
  * - A log that a restart has cut at a damaged record counts as an old disk.
  * - With MAX_DISK_FAULTS 2, two old disks may hide a write that no other member has any more. The
  *   search ends there, because no rule can detect that.
+ * - With HAS_STAMPS 1, an old disk is either stale until its next activation, or passes for fresh
+ *   (freshness.pml). Only one that passes may hide a write. Otherwise every disk is unknown.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
  */
@@ -72,6 +74,8 @@ byte rollback_epoch;
 byte rollback_previous_epoch;
 byte rollback_last_index;
 
+byte stale_servers;           /* Each knows its own verdict. */
+
 /* The leader's proposal. */
 mtype = { IDLE, SEALING, PREPARING };
 mtype phase = IDLE;
@@ -80,6 +84,7 @@ byte proposed_members;
 byte sealed_servers;
 byte witnesses;
 bool has_unrestarted_witness;
+bool has_fresh_witness;
 byte base_index;
 byte last_index;
 byte source;
@@ -119,7 +124,7 @@ byte acknowledged_index;
 bool has_discarded_commit;
 byte restart_count;
 byte disk_fault_count;
-byte old_disk_count;
+byte old_disk_count;          /* Those that are not stale. */
 
 hidden byte i, j, count, value;
 hidden byte is_readable;
@@ -303,6 +308,7 @@ inline handle_seal() {
   :: CONTAINS(active_members & ~new_disks, self) && !IS_DIVERGENT(self) &&
      MINE.prepared_epoch >= active_epoch ->
      witnesses = witnesses | BIT(self);
+     has_fresh_witness = has_fresh_witness || (HAS_STAMPS && !CONTAINS(stale_servers, self));
 #if MAX_STANDBY_CHANGES > 0
      has_unrestarted_member = has_unrestarted_member ||
          (CONTAINS(proposed_members, self) && HAS_RUN_SINCE(active_epoch));
@@ -416,6 +422,7 @@ inline activate_replica(new_epoch, new_members, new_last) {
   j = (new_last < MINE.last_index -> new_last : MINE.last_index);
   commit_through(j);
   sync_store();
+  stale_servers = stale_servers & ~BIT(self);
   SELF.active_epoch = new_epoch;
   SELF.members = new_members;
   FOR_SERVERS(j) {
@@ -575,6 +582,7 @@ end:
        disk_fault_count++;
        if
        :: old_disk_count = old_disk_count + (MAX_DISK_FAULTS > 1); restore_old_disk()
+       :: HAS_STAMPS -> stale_servers = stale_servers | BIT(self); restore_old_disk()
        :: d_step {
             delete_replica(self);
             SELF.dropped_from_epoch = 0;
@@ -593,6 +601,7 @@ inline clear_proposal() {
   sealed_servers = 0;
   witnesses = 0;
   has_unrestarted_witness = false;
+  has_fresh_witness = false;
   base_index = 0;
   last_index = 0;
   source = 0;
@@ -737,12 +746,16 @@ inline delete_retained_replicas() {
 #define HAS_WITNESSES (has_unrestarted_witness || HAS_TWO(witnesses))
 #elif defined(MISTAKE_LAST_REMAINING_WITNESS_SUFFICES)
 #define HAS_WITNESSES (has_unrestarted_witness || (witnesses != 0 && MISSING_MEMBERS == 0))
+#elif defined(MISTAKE_FRESH_WITNESS_SUFFICES_ALONE)
+#define HAS_WITNESSES has_fresh_witness
+#elif HAS_STAMPS && !defined(MISTAKE_STALE_WITNESSES_SUFFICE)
+#define HAS_WITNESSES (has_unrestarted_witness || (has_fresh_witness && MISSING_MEMBERS == 0))
 #else
 #define HAS_WITNESSES (has_unrestarted_witness || (HAS_TWO(witnesses) && MISSING_MEMBERS == 0))
 #endif
 #define MISSING_MEMBERS (active_members & ~new_disks & ~sealed_servers)
 
-/* A change without a confirmation lacks a committed record only if two old disks hide it, and no
+/* A change without a confirmation lacks a committed record only if old disks hide it, and no
    member holds it. A standby runner may already have started the proposed epoch. */
 inline start_prepare_phase() {
 #if MAX_STANDBY_CHANGES > 0 && !defined(MISTAKE_LEADER_AND_STANDBY_RUNNER_CHOOSE_OTHER_LOGS)
@@ -756,7 +769,7 @@ inline start_prepare_phase() {
   if
   :: last_index < MAX_INDEX && committed_records[last_index] != 0 &&
      committed_records[last_index] != proposed_epoch ->
-     assert(old_disk_count >= 2);
+     assert(old_disk_count >= (HAS_STAMPS -> 1 : 2) && disk_fault_count >= 2);
      FOR_SERVERS(j) {
        assert(!CONTAINS(active_members, j) ||
               servers[j].replica.records[last_index] != committed_records[last_index])

@@ -28,6 +28,7 @@ class Bounds:
     max_delegations: int = 0
     max_standby_changes: int = 0
     max_rollbacks: int = 0
+    has_stamps: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -56,6 +57,18 @@ class NameReuseBounds:
 
 
 @dataclasses.dataclass(frozen=True)
+class FreshnessBounds:
+    """The same for the model of freshness stamps."""
+
+    model: ClassVar[str] = "freshness.pml"
+    max_stamp: int = 3
+    max_epoch: int = 2
+    max_writes: int = 1
+    max_restarts: int = 2
+    max_rebuilds: int = 1
+
+
+@dataclasses.dataclass(frozen=True)
 class LeaseBounds:
     """The same for the model of read leases."""
 
@@ -65,7 +78,7 @@ class LeaseBounds:
     max_restarts: int = 0
 
 
-AnyBounds = Bounds | LeaseBounds | NameReuseBounds | OwnershipBounds
+AnyBounds = Bounds | FreshnessBounds | LeaseBounds | NameReuseBounds | OwnershipBounds
 STANDBY_BOUNDS = Bounds(max_standby_changes=1)
 ROLLBACK_BOUNDS = Bounds(initial_members=0b11, max_disk_faults=1, max_rollbacks=1)
 SKIPPED_EPOCH_BOUNDS = Bounds(
@@ -80,6 +93,9 @@ OPERATOR_BOUNDS = OwnershipBounds(
 OWNER_ROLLBACK_BOUNDS = OwnershipBounds(
     client_count=2, max_index=7, max_writes=2, max_attachments=1, max_rollbacks=1
 )
+STAMP_BOUNDS = Bounds(max_epoch=2, max_disk_faults=2, has_stamps=1)
+SHORT_CHAIN_STAMP_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=2,
+                                  has_stamps=1)
 
 FAST_BOUNDS: list[AnyBounds] = [
     OwnershipBounds(),
@@ -95,6 +111,9 @@ FAST_BOUNDS: list[AnyBounds] = [
     SKIPPED_EPOCH_BOUNDS,
     TWO_DISK_BOUNDS,
     SHORT_CHAIN_TWO_DISK_BOUNDS,
+    FreshnessBounds(),
+    STAMP_BOUNDS,
+    SHORT_CHAIN_STAMP_BOUNDS,
     Bounds(max_restarts=1),
     Bounds(initial_members=0b11, max_disk_faults=1),
     Bounds(max_index=2, max_epoch=2, max_restarts=1, max_disk_faults=1),
@@ -107,6 +126,8 @@ FULL_BOUNDS: list[AnyBounds] = [
     OwnershipBounds(client_count=2, max_index=8, max_handovers=1, max_rollbacks=1),
     OwnershipBounds(max_index=8, max_writes=2, max_rollbacks=1),
     LeaseBounds(max_epoch=3),
+    FreshnessBounds(max_stamp=4, max_writes=2, max_restarts=3),
+    Bounds(initial_members=0b11, max_restarts=1, max_disk_faults=1, has_stamps=1),
     Bounds(max_index=2, max_restarts=1),
     Bounds(max_restarts=2, max_disk_faults=1),
     Bounds(max_epoch=4, max_restarts=1),
@@ -146,6 +167,16 @@ MISTAKES: dict[str, AnyBounds] = {
     "ONE_CONFIRMATION_ENDS_ALL_LEASES": LeaseBounds(),
     "ONE_GRANT_SUFFICES": LeaseBounds(server_count=4),
     "RESTARTED_GRANTOR_FORGETS_LEASES": LeaseBounds(max_restarts=1),
+    "ONE_STAMP_PER_PROCESS": FreshnessBounds(),
+    "REBUILD_KEEPS_STAMPS": FreshnessBounds(),
+    "REPLACED_DISK_IS_FORGOTTEN": FreshnessBounds(),
+    "SEAL_PRECEDES_VERDICT": FreshnessBounds(),
+    "STAMP_OVERTAKES_WRITE": FreshnessBounds(),
+    "UNJUDGED_STAMP_IS_ECHOED": FreshnessBounds(),
+    "UNRECORDED_DISK_IS_FRESH": FreshnessBounds(),
+    "VERDICT_IS_NOT_STORED": FreshnessBounds(),
+    "FRESH_WITNESS_SUFFICES_ALONE": STAMP_BOUNDS,
+    "STALE_WITNESSES_SUFFICE": SHORT_CHAIN_STAMP_BOUNDS,
     "DECIDED_EPOCH_COUNTS_AS_COMMITTED": SKIPPED_EPOCH_BOUNDS,
     "DIVERGENT_REPLICA_TRUSTED": ROLLBACK_BOUNDS,
     "INTERRUPTED_PREPARE_FORGETS_CHECK": ROLLBACK_BOUNDS,

@@ -70,6 +70,7 @@ struct ChainContext {
   ChainMetrics metrics;
   std::uint64_t ungranted_bandwidth = kMinUngrantedBandwidth;  // See proto::HeartbeatReply.
   std::uint64_t status_sequence = 0;
+  std::uint64_t change_step_count = 0;  // Rises with the steps of chain changes, for the stamps.
   // Between two retries of one stalled chain. It grows with the number of stalled chains, which
   // bounds the server's retry rate (I8).
   Duration min_retry_interval{};

@@ -9,6 +9,7 @@
 #include "chain/damage.h"
 #include "chain/scrub.h"
 #include "wire/codec.h"
+#include "wire/stamp.h"
 
 namespace catena {
 namespace {
@@ -250,6 +251,7 @@ std::unique_ptr<ChangeRunner> Replica::make_change_runner(const proto::Delegated
 }
 
 void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
+  ++context_.change_step_count;
   auto send_reply = [this, sender, epoch = request.epoch(), step = request.step()](
                         const Status& status) { send_change_reply(sender, epoch, step, status); };
   switch (request.step()) {
@@ -401,6 +403,14 @@ bool Replica::try_hold_request(Epoch epoch, const HeldRequests::Key& key,
   return held_requests_.try_add(key, payload_bytes, context_.loop.get_time(), std::move(handler));
 }
 
+void Replica::lower_freshness(proto::Freshness verdict) {
+  if (log_ && is_less_fresh(verdict, log_->get_freshness()) &&
+      (first_prepared_epoch_ == 0 || log_->get_activation().epoch() < first_prepared_epoch_)) {
+    log_->set_freshness(verdict);
+    context_.host.report_status(volume_);
+  }
+}
+
 proto::ReplicaStatus Replica::make_status() {
   proto::ReplicaStatus status;
   status.set_volume_id(volume_);
@@ -414,6 +424,7 @@ proto::ReplicaStatus Replica::make_status() {
     status.set_commit_index(log_->get_commit_index());
     status.set_last_index(log_->get_last_index());
     status.set_dropped_last_index(log_->get_dropped_last_index());
+    status.set_freshness(log_->get_freshness());
     *status.mutable_gaps() = encode_intervals(log_->get_gaps());
     reported_used_blocks_ = context_.store.get_used_blocks(volume_);
     status.set_used_bytes(reported_used_blocks_ * kBlockSize);

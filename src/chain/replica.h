@@ -39,6 +39,8 @@ class Replica {
   void handle_log_reply(NodeId sender, const LogReply& reply, Buffer body);
   void handle_lease_request(NodeId sender, Lease lease);
   void handle_damage(const IntervalSet& blocks);
+  // Takes the verdict on the disk, which says nothing about an epoch that this process has served.
+  void lower_freshness(proto::Freshness verdict);
   void handle_readable_blocks() {
     if (log_) {
       request_damage_check(context_, *log_);

@@ -207,6 +207,9 @@ void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision
   while (volume.retained_size() > kMaxStoredRetainedCount) {
     volume.mutable_retained()->RemoveLast();
   }
+  if (volume.epoch() > get_activation().epoch()) {
+    metadata_.clear_freshness();
+  }
   *metadata_.mutable_activation() = std::move(volume);
   if (decision != nullptr) {
     set_decision(*decision);
@@ -218,6 +221,11 @@ void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision
 
 void ReplicaLog::set_decision(const proto::ChainDecision& decision) {
   *metadata_.mutable_decision() = decision;
+  store_metadata();
+}
+
+void ReplicaLog::set_freshness(proto::Freshness freshness) {
+  metadata_.set_freshness(freshness);
   store_metadata();
 }
 

@@ -74,6 +74,11 @@ class ReplicaLog {
     return metadata_.has_decision() ? &metadata_.decision() : nullptr;
   }
   void set_decision(const proto::ChainDecision& decision);
+  // The activation of a later epoch makes it FRESH.
+  [[nodiscard]] proto::Freshness get_freshness() const {
+    return metadata_.has_freshness() ? metadata_.freshness() : proto::FRESH;
+  }
+  void set_freshness(proto::Freshness freshness);
 
   // Credit does not count tombstones, so a replica takes no record while they fill its block map.
   [[nodiscard]] bool is_map_full() const {

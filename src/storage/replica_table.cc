@@ -75,6 +75,8 @@ Status ReplicaTable::load() {
     add_replica(volume, std::move(log));
     update_inventory(volume);
   }
+  stamper_ = std::make_unique<DiskStamper>(context_.store, static_cast<DiskStamper::Host&>(*this),
+                                           metadata_.stamp());
   // Claims the slot before replicas can use up the metadata area.
   is_metadata_dirty_ = true;
   run_maintenance();
@@ -130,8 +132,12 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
                              !commands.delete_orders().empty() ||
                              !commands.partly_deleted_volume_ids().empty() ||
                              !commands.delegated_changes().empty();
+  if (commands.has_stamp_offer()) {
+    handle_stamp_offer(commands.term(), commands.stamp_offer());
+  }
   if (changes_store) {
     store_metadata();
+    ++context_.change_step_count;
   }
 
   // An activation may share a message with the seal of the next epoch, which must come after it.
@@ -194,6 +200,24 @@ void ReplicaTable::store_revocations(const RevocationLog::Revocations& revocatio
   exercise_disk([] {});
 }
 
+void ReplicaTable::handle_stamp_offer(std::uint64_t term, const proto::StampOffer& offer) {
+  if (term >= metadata_.highest_term()) {
+    stamper_->handle_offer(offer,
+                           context_.metrics.appended_record_count + context_.change_step_count);
+  }
+}
+
+void ReplicaTable::lower_freshness(proto::Freshness verdict) {
+  for (const VolumeId volume : stored_volumes_) {
+    find_replica(volume)->lower_freshness(verdict);
+  }
+}
+
+void ReplicaTable::store_stamp(const proto::DiskStamp& stamp, Callback on_durable) {
+  *metadata_.mutable_stamp() = stamp;
+  exercise_disk(std::move(on_durable));
+}
+
 void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
   if (request.incarnation() == config_link_.get_incarnation()) {
     get_or_add_replica(request.volume_id()).handle_change_request(sender, request);
@@ -230,6 +254,9 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_has_small_requests(context_.contention.has_small_requests(now));
   heartbeat.set_replica_count(stored_volumes_.size());
   heartbeat.set_inventory_digest(inventory_digest_);
+  if (const proto::DiskStamp* stamp = stamper_->find_echo()) {
+    *heartbeat.mutable_stamp() = *stamp;
+  }
   add_stall_reports(heartbeat, now);
   const SpaceUsage usage = context_.store.get_space_usage();
   reported_used_blocks_ = std::min(reported_used_blocks_, usage.used_blocks);

@@ -11,6 +11,7 @@
 #include "chain/replica.h"
 #include "health/peer_monitor.h"
 #include "storage/config_link.h"
+#include "storage/disk_stamper.h"
 #include "storage/storage_options.h"
 #include "wire/revocation_log.h"
 
@@ -18,7 +19,7 @@ namespace catena {
 
 // The replicas on one working store: it passes the config leader's commands to them, and reports
 // their state and their stalls.
-class ReplicaTable final : public ReplicaHost {
+class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
  public:
   ReplicaTable(EventLoop& loop, Transport& transport, Store& store, const StorageOptions& options,
                ConfigLink& config_link);
@@ -33,6 +34,7 @@ class ReplicaTable final : public ReplicaHost {
   void store_revocations(const RevocationLog::Revocations& revocations);
   // Does nothing unless `format` is above the known one.
   void raise_zone_format(Format format);
+  void handle_stamp_offer(std::uint64_t term, const proto::StampOffer& offer);
   void fill_heartbeat(proto::Heartbeat& heartbeat);
   // Adds the inventory and sends `registration` once that is durable.
   void send_registration(proto::Registration registration, bool include_activations);
@@ -51,6 +53,9 @@ class ReplicaTable final : public ReplicaHost {
   PeerMonitor& get_peer_monitor() override { return peer_monitor_; }
 
  private:
+  void lower_freshness(proto::Freshness verdict) override;
+  void store_stamp(const proto::DiskStamp& stamp, Callback on_durable) override;
+
   Replica& get_or_add_replica(VolumeId volume);
   void add_replica(VolumeId volume, std::optional<ReplicaLog> log);
   void update_inventory(VolumeId volume);
@@ -76,6 +81,7 @@ class ReplicaTable final : public ReplicaHost {
   std::uint64_t inventory_digest_ = 0;
   proto::ServerMetadata metadata_;
   bool is_metadata_dirty_ = false;
+  std::unique_ptr<DiskStamper> stamper_;  // Created by load.
   bool may_have_lost_reports_ = false;
   std::uint64_t reported_used_blocks_ = 0;  // Of the store, at the last report_usage.
   std::optional<proto::ServerReports> reports_;

@@ -69,13 +69,16 @@ void ScriptedChain::send_probe(std::uint32_t server) {
   gateway_.get_transport().send(get_node(server), Lane::kData, MessageType::kPing, body);
 }
 
-void ScriptedChain::restart(std::uint32_t server) {
+void ScriptedChain::restart(std::uint32_t server, const DiskImage* image) {
   Server& state = servers_.at(server);
   state.process->crash();
   state.server.reset();
   state.store.reset();
   state.disk.reset();
   state.process.reset();
+  if (image != nullptr) {
+    state.image = *image;
+  }
   state.image.lose_power(world_.get_loop().get_random());
   start(server, false);
 }
@@ -120,6 +123,17 @@ proto::ServerReports ScriptedChain::wait_for_reports(
       return *reports;
     }
   }
+}
+
+proto::DiskStamp ScriptedChain::offer_stamp(std::uint32_t server, const proto::DiskStamp& recorded,
+                                            std::uint64_t next_value) {
+  proto::ServerCommands commands;
+  *commands.mutable_stamp_offer()->mutable_recorded() = recorded;
+  commands.mutable_stamp_offer()->set_next_value(next_value);
+  send_commands(server, commands);
+  world_.run_for(1s);
+  const Buffer& body = mailbox_.messages.at({get_node(server), MessageType::kHeartbeat}).back();
+  return parse_protobuf<proto::Heartbeat>(body).value().stamp();
 }
 
 proto::SealReport ScriptedChain::seal(std::uint32_t server, Epoch epoch) {

@@ -31,8 +31,11 @@ class ScriptedChain {
   static NodeId get_node(std::uint32_t server) { return make_node_id(Role::kStorage, server); }
   Store& get_store(std::uint32_t server) { return *servers_.at(server).store; }
   MemoryDisk& get_disk(std::uint32_t server) { return *servers_.at(server).disk; }
-  // Cuts the power and starts the server again.
-  void restart(std::uint32_t server);
+  [[nodiscard]] const DiskImage& get_image(std::uint32_t server) const {
+    return servers_.at(server).image;
+  }
+  // Cuts the power and starts the server again, on `image` if that is given.
+  void restart(std::uint32_t server, const DiskImage* image = nullptr);
   // The first step of a shutdown, after which the store still runs.
   void destroy_server(std::uint32_t server) { servers_.at(server).server.reset(); }
   // Flips a bit in every disk block that is filled with `fill`.
@@ -48,6 +51,9 @@ class ScriptedChain {
   void add_rollback(Epoch previous_epoch, LogIndex last_index);
   proto::SealReport seal(std::uint32_t server, Epoch epoch);
   proto::ReplicaStatus get_status(std::uint32_t server);
+  // Returns the stamp that the server echoes a second later.
+  proto::DiskStamp offer_stamp(std::uint32_t server, const proto::DiskStamp& recorded,
+                               std::uint64_t next_value);
   // `record_epoch` defaults to `epoch`.
   void delete_replica(std::uint32_t server, Epoch epoch, std::optional<Epoch> record_epoch = {});
   // Sends a grant with a new id and waits for the destination to report its end.

@@ -76,8 +76,6 @@ Result<LocalCluster> LocalCluster::configure(const std::filesystem::path& direct
                       directory.string());
   } else {
     CATENA_ASSIGN_OR_RETURN(cluster.inventory_, create_local_inventory(directory, options));
-    CATENA_RETURN_IF_ERROR(
-        write_file_durably(directory / kNewClusterFileName, "", kPublicFileMode));
   }
   CATENA_RETURN_IF_ERROR(cluster.write_configuration());
   return cluster;
@@ -126,6 +124,10 @@ Result<std::vector<std::string>> LocalCluster::add_servers(std::uint32_t count,
 
 Status LocalCluster::write_configuration() {
   CATENA_RETURN_IF_ERROR(write_deployment(inventory_, directory_));
+  if (!exists(directory_ / kInventoryFileName)) {
+    CATENA_RETURN_IF_ERROR(
+        write_file_durably(directory_ / kNewClusterFileName, "", kPublicFileMode));
+  }
   CATENA_RETURN_IF_ERROR(write_file_durably(directory_ / kInventoryFileName,
                                             format_inventory(inventory_), kPublicFileMode));
   return load_nodes();

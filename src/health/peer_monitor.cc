@@ -109,11 +109,11 @@ bool PeerMonitor::watch_peer(NodeId server) {
   return is_new;
 }
 
+// While probes overlap, `round_trip` measures only the time until the answer to an earlier one.
 bool PeerMonitor::is_silent(const Peer& peer, Duration now) const {
-  return peer.silence_start &&
-         now - *peer.silence_start >=
-             silence_timeout_ +
-                 (kRoundTripFactor * std::max(reference_round_trip_, peer.round_trip));
+  const Duration allowance = std::max(
+      kRoundTripFactor * std::max(reference_round_trip_, peer.round_trip), peer.echo_round_trip);
+  return peer.silence_start && now - *peer.silence_start >= silence_timeout_ + allowance;
 }
 
 bool PeerMonitor::is_unreachable(NodeId server) const {

@@ -370,7 +370,8 @@ bool Zone::is_written_off(const Replica& replica) const {
 void Zone::derive_volume_state(Volume& volume) const {
   std::size_t active_copy_count = 0;
   std::size_t replica_count = 0;
-  std::uint64_t present_used_bytes = 0;
+  // A replica counts the blocks of its unreadable map pages, also those that were trimmed since.
+  std::pair<bool, std::uint64_t> present_usage;  // Whether it is undamaged, and its bytes.
   absl::InlinedVector<Location, kMaxMemberCount> copy_locations;
   volume.temporary_count = 0;
   for (const Replica& replica : volume.replicas) {
@@ -380,7 +381,7 @@ void Zone::derive_volume_state(Volume& volume) const {
     if (volume.is_full(replica) && is_present(replica)) {
       copy_locations.push_back(servers_[replica.server].location);
       active_copy_count += volume.is_active(replica) && !replica.is_temporary ? 1 : 0;
-      present_used_bytes = std::max(present_used_bytes, replica.used_bytes);
+      present_usage = std::max(present_usage, {replica.damage == nullptr, replica.used_bytes});
     }
   }
   volume.copy_count = copy_locations.size();
@@ -392,7 +393,7 @@ void Zone::derive_volume_state(Volume& volume) const {
     volume.next_new_copy_time = {};
   }
   if (volume.copy_count > 0) {
-    volume.used_bytes = present_used_bytes;
+    volume.used_bytes = present_usage.second;
     volume.is_merge_short_of_space = false;
   }
   volume.is_verified &=

@@ -40,6 +40,7 @@ The problem, each option with its numbers, and the choice.
 - [failure-domains](design/failure-domains.md): Rows, racks and hosts
 - [fair-sharing](design/fair-sharing.md): Sharing disks and links
 - [format-gate](design/format-gate.md): One gate for format 3
+- [freshness-stamps](design/freshness-stamps.md): Freshness stamps, and when a loss must be accepted
 - [gateway-flow-control](design/gateway-flow-control.md): Large writes beside a quiet volume
 - [gateway-memory](design/gateway-memory.md): Bounding a gateway's memory
 - [gateway-retries](design/gateway-retries.md): Holding guest I/O through faults
@@ -54,8 +55,8 @@ The problem, each option with its numbers, and the choice.
 - [mass-faults](design/mass-faults.md): The leader's work in a mass fault
 - [node-authentication](design/node-authentication.md): Authentication between nodes
 - [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
-- [ownership](design/ownership.md): Exclusive ownership
 - [ownership-in-the-gateway](design/ownership-in-the-gateway.md): Ownership in the gateway
+- [ownership](design/ownership.md): Exclusive ownership
 - [recovery-grants](design/recovery-grants.md): Bandwidth grants
 - [recovery-guards](design/recovery-guards.md): What each guard of recovery gains
 - [recovery-ledger](design/recovery-ledger.md): One ledger for the space that recovery takes
@@ -89,6 +90,7 @@ Measurements and reviews of the whole system.
 - [design-review](reports/design-review.md): Design review
 - [drills-at-d712349](reports/drills-at-d712349.md): The drills on one machine at `d712349`
 - [independent-check](reports/independent-check.md): An independent check of the promises
+- [long-checks](reports/long-checks.md): Results of the checks that `make test` does not run
 - [performance-limits](reports/performance-limits.md): What bounds the missed targets
 - [review-of-changed-checks](reports/review-of-changed-checks.md): Review of changed checks
 - [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release
@@ -302,10 +304,12 @@ The symptom, the cause and the fix, or why there is none yet.
 - [session-backlog](bugs/session-backlog.md): Closed connections piled up as sessions
 - [shared-session](bugs/shared-session.md): A QEMU with a cookie base shared a session, and overwrote a newer writer
 - [shrinking-volume](bugs/shrinking-volume.md): A restarted gateway shrank a running machine's volume
+- [silence-on-a-saturated-link](bugs/silence-on-a-saturated-link.md): A peer on a saturated link was taken for silent
 - [simulator-false-alarms](bugs/simulator-false-alarms.md): Two failing seeds that were the simulator's own faults
 - [single-copy-in-maintenance](bugs/single-copy-in-maintenance.md): Maintenance disabled `single_copy_delay`
 - [size-after-resize](bugs/size-after-resize.md): A new connection got the size from before a resize
 - [size-from-an-isolated-gateway](bugs/size-from-an-isolated-gateway.md): An isolated gateway told a new client the size from before a resize
+- [size-of-a-damaged-replica](bugs/size-of-a-damaged-replica.md): A damaged replica's size blocked its own replacement
 - [skipped-activation](bugs/skipped-activation.md): A head that was emptied for an epoch that never served
 - [slow-restart-of-a-store-that-looks-full](bugs/slow-restart-of-a-store-that-looks-full.md): A store that looked full took 24 s to restart
 - [slow-source](bugs/slow-source.md): A copy from saturated disks made almost no progress

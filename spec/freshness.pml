@@ -166,7 +166,8 @@ inline check_seal_report() {
 #ifdef MISTAKE_ONE_STAMP_PER_PROCESS
 #define NEEDS_STAMP (!has_stamped)
 #else
-#define NEEDS_STAMP (!has_stamped || has_changed)
+#define NEEDS_STAMP \
+  (has_changed || (!has_stamped && (heard.value == 0 || heard.value != disk.stamp.value)))
 #endif
 #ifdef MISTAKE_UNJUDGED_STAMP_IS_ECHOED
 #define MAY_ECHO true

@@ -37,5 +37,5 @@ acknowledgement would tell them apart, and that is a fourth copy of every write'
 would stall. Waiting for `volume confirm` in both gives the operator no more evidence than the leader has.
 
 **Test.** `test_two_old_disks_beside_a_blank_one_are_not_accepted_automatically` in
-`tests/system/replication/test_old_disks.py`. Its case `config_outage` is expected to fail.
+`tests/system/replication/test_old_disks.py`. [Freshness stamps](../design/freshness-stamps.md) have since replaced the recorded index.
 `test_running_gateway_reveals_old_disks` there and `sim/cluster/commit_query_test.cc` show the second fix.

@@ -192,7 +192,7 @@ void FaultInjector::end_overload() {
 
 void FaultInjector::confirm_witnesses_periodically() {
   confirmation_timer_.start(kConfirmationInterval, [this] {
-    users_.confirm_lone_witnesses(victim_);
+    users_.confirm_unstamped_witnesses(victim_);
     confirm_witnesses_periodically();
   });
 }

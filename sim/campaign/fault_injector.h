@@ -41,7 +41,7 @@ class FaultInjector {
   // The leader may then hear only from members that have left a chain without its knowledge.
   void replace_config_outage();
   // Ends every fault, restarts the stopped nodes and replaces an unreadable disk. From then on, the
-  // operator confirms a restarted member whose only peer was the victim.
+  // operator confirms restarted members without stamps whose peer was the victim.
   void stop();
 
   // Returns the server whose disk may hold damaged blocks, or kNone.

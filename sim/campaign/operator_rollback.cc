@@ -46,7 +46,9 @@ class OperatorRollback {
         remove_server(server);
       }
     }
-    confirm_survivor();
+    if (!has_accepted_loss_) {
+      confirm_survivor();
+    }
   }
 
   void force_rebuild() {
@@ -70,9 +72,7 @@ class OperatorRollback {
       adopt_missed_epoch();
       return;
     }
-    if (has_restarted) {
-      confirm_survivor();
-    }
+    confirm_survivor();
   }
 
   void salvage_old_copy() {
@@ -220,7 +220,8 @@ class OperatorRollback {
     world_.run_for(kCommitDelay);
     require(get_record().epoch() == epoch, "rollback: epoch={} started without a confirmation",
             get_record().epoch());
-    execute_until_accepted(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", survivor_));
+    execute_until_accepted(
+        fmt::format("confirm_witness {{ name: 'v1' server: '{}' accept_loss: true }}", survivor_));
   }
 
   // Without a change since the first rebuild, a second one loses nothing.
@@ -235,7 +236,12 @@ class OperatorRollback {
   }
 
   void remove_server(NodeId server) {
-    execute_until_accepted(fmt::format("remove_server {{ server: '{}' force: true }}", server));
+    const std::string text = fmt::format("remove_server {{ server: '{}' force: true", server);
+    if (const auto response = execute_admin_request(cluster_, parse_admin_request(text + "}"));
+        !response) {
+      has_accepted_loss_ |= response.error().message.contains("--accept-loss");
+      execute_until_accepted(fmt::format("{} accept_loss: {} }}", text, has_accepted_loss_));
+    }
     removed_servers_.insert(server);
   }
 
@@ -277,6 +283,7 @@ class OperatorRollback {
   std::optional<VolumeChecker> saved_checker_;  // Knows only the writes that the survivor has.
   std::optional<std::pair<NodeId, DiskImage>> discarded_image_;
   std::set<NodeId> removed_servers_;
+  bool has_accepted_loss_ = false;  // With a removal.
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "sim/campaign/damage_injector.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/healing_check.h"
+#include "sim/campaign/old_disks.h"
 #include "sim/campaign/operator_rollback.h"
 #include "sim/campaign/reserve_check.h"
 #include "sim/checks/violation.h"
@@ -108,6 +109,8 @@ class SeedRun {
       run_operator_rollback(cluster_, workload_,
                             random_.draw_choice({kConfirm, kLoneWitness, kForcedRebuild,
                                                  kSalvageOldCopy, kSalvageMerged}));
+    } else if (!has_overload && !is_space_scarce() && random_.draw_chance(0.15)) {
+      check_old_disks(cluster_, workload_);
     }
     create_volumes();
     // It comes first, because a connection may close seconds after an earlier fault has ended.

@@ -86,22 +86,25 @@ void UserActions::reconnect_guest() {
                            Disconnect::kProcessKilled}));
 }
 
-void UserActions::confirm_lone_witnesses(NodeId victim) {
+void UserActions::confirm_unstamped_witnesses(NodeId victim) {
   for (const auto& [name, id] : cluster_.get_metadata().get_volume_names()) {
     const auto& members = cluster_.get_metadata().find_volume(id)->volume().members();
-    if (members.size() != 2 ||
+    const bool is_removed = cluster_.get_node(victim).is_decommissioned;
+    if ((members.size() != 2 && !is_removed) ||
         std::ranges::count(members, std::to_underlying(victim), &proto::Member::server) == 0) {
       continue;
     }
     const NodeId witness{members[NodeId{members[0].server()} == victim ? 1 : 0].server()};
     submit_admin_request(
         cluster_, parse_admin_request(fmt::format("explain_volume {{ name: '{}' }}", name)),
-        [this, name, witness](const Result<admin::Response>& response) {
-          if (response && response->explanation().command().starts_with("catena volume confirm") &&
-              response->explanation().reason().contains("the original disk")) {
-            count_probe("sim.lone_witness_confirmed");
-            submit_request(
-                fmt::format("confirm_witness {{ name: '{}' server: '{}' }}", name, witness));
+        [=, this](const Result<admin::Response>& response) {
+          const std::string reason = response ? response->explanation().reason() : "";
+          if (reason.contains("may hold") &&
+              (reason.contains("waiting for the original disk") ||
+               (is_removed && reason.contains(fmt::format("waiting for {}", victim))))) {
+            count_probe("sim.unstamped_witness_confirmed");
+            submit_request(fmt::format(
+                "confirm_witness {{ name: '{}' server: '{}' accept_loss: true }}", name, witness));
           }
         });
   }

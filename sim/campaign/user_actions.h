@@ -25,9 +25,9 @@ class UserActions {
   void attach_volume();
   void hand_over_volume();
   void reconnect_guest();
-  // Confirms the other member of each chain of two in which `victim` has turned out to be no
-  // witness. No other wait for a witness may need the operator.
-  void confirm_lone_witnesses(NodeId victim);
+  // Accepts the other members of each chain that has lost `victim`, if they have no stamps and are
+  // too few without. No other wait for a witness may need the operator.
+  void confirm_unstamped_witnesses(NodeId victim);
 
   // Both run the world.
   void wait_for_answers();

@@ -241,8 +241,9 @@ TEST_F(RebuildTest, ConfirmationOfAVolumeThatMayHaveMovedIsReportedAsDataLoss) {
   world_.run_for(5s);
   ASSERT_EQ(rebuild_store(true), "");
 
-  ASSERT_TRUE(
-      execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", old_chain[0])));
+  const std::string text = fmt::format("confirm_witness {{ name: 'v1' server: '{}'", old_chain[0]);
+  ASSERT_FALSE(execute_request(text + "}"));
+  ASSERT_TRUE(execute_request(text + " accept_loss: true }"));
   EXPECT_TRUE(cluster_->get_metadata().find_volume(1)->volume().has_data_loss());
 }
 

@@ -230,6 +230,7 @@ class DeleteOrderTest : public DamageReportTest {
   // Leaves a delete order for the only replica that has the first block.
   DeleteOrderTest() {
     former_member_ = start_with_volume({.replace_delay = 2s}).back();
+    world_.run_for(1s);  // Until its commit of the prefill is durable.
     cluster_->stop_node(former_member_, StopMode::kCrash);
     complete_write(get_sectors(9));
     const auto has_order = [&] {

@@ -91,7 +91,8 @@ TEST_F(RollbackTest, TwoDisksBelowTheRecordedCommitIndexWaitBesideABlankOne) {
   cluster_->erase_disk(chain[2]);
   start_servers();
   expect_read_to_wait(60s);
-  EXPECT_EQ(explain_volume().command(), fmt::format("catena volume confirm v1 {}", chain[0]));
+  EXPECT_EQ(explain_volume().command(),
+            fmt::format("catena volume confirm v1 {} --accept-loss", chain[0]));
 }
 
 TEST_F(RollbackTest, OldDiskWaitsForMembersWhoseDisksHaveFailed) {
@@ -118,7 +119,8 @@ TEST_F(RollbackTest, OldDiskWaitsForTheOriginalDisksOfBlankMembers) {
   cluster_->erase_disk(chain[2]);
   start_servers();
   expect_read_to_wait(60s);
-  EXPECT_EQ(explain_volume().command(), fmt::format("catena volume confirm v1 {}", chain[0]));
+  EXPECT_EQ(explain_volume().command(),
+            fmt::format("catena volume confirm v1 {} --accept-loss", chain[0]));
 
   restart_on_disk(chain[1], std::move(original_image));
   check_healing();
@@ -202,6 +204,7 @@ TEST_F(RollbackTest, ReturnOfARemovedMemberWithLaterWritesIsReportedAsDataLoss) 
   ASSERT_TRUE(execute_request(fmt::format("add_server {{ server: '{}' }}", chain[2])));
   world_.run_for(30s);
   EXPECT_EQ(NodeId{get_record().data_loss().server()}, chain[2]);
+  EXPECT_EQ(get_record().data_loss().epoch(), get_record().rollbacks(0).epoch());
 }
 
 TEST_F(RollbackTest, SalvageWaitsForAHolderWhoseDiskHasFailed) {
@@ -282,7 +285,7 @@ TEST_F(RollbackTest, ConfirmationResumesAnIdleVolumeAfterAFailedChange) {
 
   ASSERT_TRUE(world_.run_until([&] { return response.has_value(); }, 20s));
   ASSERT_TRUE(*response) << response->error().message;
-  EXPECT_TRUE(get_record().has_data_loss());
+  EXPECT_EQ(get_record().rollbacks_size(), 1);
 }
 
 TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
@@ -298,8 +301,8 @@ TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
   get_guest().get_volume().checker = old_checker;
   cluster_->get_monitor().discard_history(1);
   world_.run_for(5s);
-  ASSERT_TRUE(
-      execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", chain[0])));
+  ASSERT_TRUE(execute_request(
+      fmt::format("confirm_witness {{ name: 'v1' server: '{}' accept_loss: true }}", chain[0])));
   get_guest().restart();
   workload_->wait_until_idle("restart");
   for (int round = 0; round < 3; ++round) {

@@ -70,6 +70,10 @@ void add_remove_command(CLI::App& group) {
   command.app.add_flag_callback(
       "--force", [request = command.request] { request->mutable_remove_server()->set_force(true); },
       "Also if it holds the last copy of a volume");
+  command.app.add_flag_callback(
+      "--accept-loss",
+      [request = command.request] { request->mutable_remove_server()->set_accept_loss(true); },
+      "Also if volumes then continue from disks that may be old copies");
   command.set_printer([](const auto&, const admin::Response& response) {
     fmt::print("Removed {}\n", response.server().id());
   });

@@ -308,12 +308,15 @@ void add_explain_command(CLI::App& group) {
 }
 
 void add_confirm_command(CLI::App& group) {
-  const AdminCommand command(group, "confirm",
-                             "Resume a stalled volume from one restarted server. If that server's "
-                             "disk is an old copy, the later writes are lost");
+  const AdminCommand command(
+      group, "confirm",
+      "Resume a stalled volume from a restarted server, without its missing members");
   auto* confirm = command.request->mutable_confirm_witness();
   command.add_argument("name", confirm->mutable_name(), kNameHelp);
   command.add_argument("server,--server", confirm->mutable_server(), "For example storage-3");
+  command.app.add_flag_callback(
+      "--accept-loss", [=] { confirm->set_accept_loss(true); },
+      "Also if the server's disk may be an old copy, which loses the later writes");
   command.set_printer([=](const auto&, const auto&) {
     fmt::print("Volume {} resumes from {}\n", confirm->name(), confirm->server());
   });

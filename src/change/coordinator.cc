@@ -87,12 +87,12 @@ bool ChangeCoordinator::reconcile(LogIndex known_commit_index) {
     return false;
   }
   log_ = choose_log(*longest_log);
-  is_confirmation_used_ = !has_enough_witnesses(participants_, last_epoch, known_commit_index);
+  is_loss_accepted_ = !has_complete_log(participants_, last_epoch, known_commit_index);
   // The disk of a member that is no witness may return.
   is_log_proven_ = has_running_witness(participants_, last_epoch) ||
                    count_intact_witnesses(participants_, last_epoch) ==
                        std::ranges::count_if(participants_, &Participant::was_member);
-  if (is_rebuilt_ || is_confirmation_used_ || !is_log_proven_) {
+  if (is_rebuilt_ || is_loss_accepted_ || !is_log_proven_) {
     set_rollback(log_->last_index);
   }
   return true;

@@ -51,11 +51,11 @@ class ChangeCoordinator {
                                         TimePoint now) const;
 
   // Starts the prepare phase, and returns true, if the reports so far contain every acknowledged
-  // write, or the operator has confirmed a witness. The last active epoch is known to have
+  // write, or the operator has accepted the loss. The last active epoch is known to have
   // committed `known_commit_index`.
   bool reconcile(LogIndex known_commit_index = 0);
-  // Returns whether the log rests on the operator's confirmation.
-  [[nodiscard]] bool is_confirmation_used() const { return is_confirmation_used_; }
+  // Returns whether the log was chosen only because the operator has accepted a loss.
+  [[nodiscard]] bool is_loss_accepted() const { return is_loss_accepted_; }
   // Returns whether the witnesses show that the log has every acknowledged write.
   [[nodiscard]] bool is_log_proven() const { return is_log_proven_; }
   // Starts it with a log that the operator has accepted.
@@ -80,7 +80,7 @@ class ChangeCoordinator {
   Epoch epoch_;
   std::uint64_t size_bytes_ = 0;
   bool is_rebuilt_;
-  bool is_confirmation_used_ = false;
+  bool is_loss_accepted_ = false;
   bool is_log_proven_ = false;
   std::vector<Participant> participants_;
   std::size_t member_count_ = 0;

@@ -80,10 +80,10 @@ TEST_F(ChangeCoordinatorTest, ConfirmationMakesARollbackEvenIfEveryMemberHasRepo
     ASSERT_TRUE(report_seal(number, 6, true));
   }
   EXPECT_FALSE(coordinator_.reconcile(7));
-  get_participant(1).is_confirmed = true;
+  get_participant(1).confirmation = Confirmation::kAcceptLoss;
   ASSERT_TRUE(coordinator_.reconcile(7));
 
-  EXPECT_TRUE(coordinator_.is_confirmation_used());
+  EXPECT_TRUE(coordinator_.is_loss_accepted());
   EXPECT_TRUE(coordinator_.get_rollback());
 }
 

@@ -69,12 +69,33 @@ LogIndex get_verified_index(std::span<const Participant> participants, const Par
       const auto found = other.report->unverified_records().find(record.first);
       return found != other.report->unverified_records().end() && found->second == record.second;
     };
-    if (record.first > base_index && !holder.is_confirmed &&
+    if (record.first > base_index && holder.confirmation != Confirmation::kAcceptLoss &&
         std::ranges::none_of(participants, has_same_record)) {
       last_index = std::min<LogIndex>(last_index, record.first - 1);
     }
   }
   return last_index;
+}
+
+// Counts those with `freshness`, or all.
+int count_intact_witnesses(std::span<const Participant> participants, Epoch last_epoch,
+                           std::optional<proto::Freshness> freshness) {
+  const LogIndex last_index = find_longest_log(participants, last_epoch).last_index;
+  return static_cast<int>(std::ranges::count_if(participants, [&](const Participant& participant) {
+    return participant.report && is_witness(participant, last_epoch) &&
+           !has_dropped_records_above(participant, last_index) &&
+           (!freshness || participant.report->status().freshness() == freshness);
+  }));
+}
+
+Confirmation get_confirmation(std::span<const Participant> participants, Epoch last_epoch) {
+  Confirmation confirmation = Confirmation::kNone;
+  for (const Participant& participant : participants) {
+    if (is_witness(participant, last_epoch)) {
+      confirmation = std::max(confirmation, participant.confirmation);
+    }
+  }
+  return confirmation;
 }
 
 }  // namespace
@@ -101,23 +122,37 @@ bool has_running_witness(std::span<const Participant> participants, Epoch last_e
 }
 
 int count_intact_witnesses(std::span<const Participant> participants, Epoch last_epoch) {
-  const LogIndex last_index = find_longest_log(participants, last_epoch).last_index;
-  return static_cast<int>(std::ranges::count_if(participants, [&](const Participant& participant) {
-    return is_witness(participant, last_epoch) &&
-           !has_dropped_records_above(participant, last_index);
-  }));
+  return count_intact_witnesses(participants, last_epoch, std::nullopt);
 }
 
-// A restarted witness may run on an old copy of its disk. It never suffices alone, and no number of
-// them does while another member might know more.
+bool has_fresh_log(std::span<const Participant> participants, Epoch last_epoch,
+                   LogIndex known_commit_index) {
+  return count_intact_witnesses(participants, last_epoch, proto::FRESH) != 0 &&
+         find_longest_log(participants, last_epoch).last_index >= known_commit_index;
+}
+
+// A restarted witness may run on an old copy of its disk, and a very recent copy passes for fresh.
+// So no number of them suffices while another member might know more. Without stamps, two must
+// agree, and a removal is no evidence about the third.
 bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_epoch,
                           LogIndex known_commit_index) {
   if (last_epoch == 0 || has_running_witness(participants, last_epoch)) {
     return true;
   }
-  return count_intact_witnesses(participants, last_epoch) >= kMinRestartedWitnessCount &&
-         std::ranges::none_of(participants, is_missing_member) &&
-         find_longest_log(participants, last_epoch).last_index >= known_commit_index;
+  const bool has_unstamped_witnesses =
+      count_intact_witnesses(participants, last_epoch, proto::FRESHNESS_UNKNOWN) >=
+          kMinRestartedWitnessCount &&
+      std::ranges::none_of(participants, &Participant::is_removed) &&
+      find_longest_log(participants, last_epoch).last_index >= known_commit_index;
+  return std::ranges::none_of(participants, is_missing_member) &&
+         (has_unstamped_witnesses || has_fresh_log(participants, last_epoch, known_commit_index));
+}
+
+bool has_complete_log(std::span<const Participant> participants, Epoch last_epoch,
+                      LogIndex known_commit_index) {
+  return has_enough_witnesses(participants, last_epoch, known_commit_index) ||
+         (get_confirmation(participants, last_epoch) == Confirmation::kIfFresh &&
+          has_fresh_log(participants, last_epoch, known_commit_index));
 }
 
 // Uncommitted records of an older epoch may have been replaced by others with the same index.
@@ -127,11 +162,8 @@ LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch) 
 
 std::optional<Reconciliation> reconcile_logs(std::span<const Participant> participants,
                                              Epoch last_epoch, LogIndex known_commit_index) {
-  const auto is_confirmed_witness = [&](const Participant& participant) {
-    return participant.is_confirmed && is_witness(participant, last_epoch);
-  };
-  if (!has_enough_witnesses(participants, last_epoch, known_commit_index) &&
-      std::ranges::none_of(participants, is_confirmed_witness)) {
+  if (!has_complete_log(participants, last_epoch, known_commit_index) &&
+      get_confirmation(participants, last_epoch) != Confirmation::kAcceptLoss) {
     return std::nullopt;
   }
   return find_longest_log(participants, last_epoch);

@@ -16,6 +16,13 @@ namespace catena {
 
 inline constexpr int kMinRestartedWitnessCount = 2;
 
+// What the operator has decided about a witness, while the witnesses do not suffice.
+enum class Confirmation : std::uint8_t {
+  kNone,
+  kIfFresh,     // The change need not wait for missing members if some witness is fresh.
+  kAcceptLoss,  // It continues from the longest log in any case.
+};
+
 // A server that takes part in the change from the last active epoch to a new one.
 struct Participant {
   NodeId server = NodeId::kNone;
@@ -23,7 +30,8 @@ struct Participant {
   // The disk that it had as a member is gone: it reports a new one, or was removed. A failed disk
   // is not gone, because it may work at the next start.
   bool is_disk_lost = false;
-  bool is_confirmed = false;  // The operator accepts it in place of sufficient witnesses.
+  bool is_removed = false;  // Its disk counts as lost only because of `server remove`.
+  Confirmation confirmation = Confirmation::kNone;
   bool is_divergent = false;  // Its report describes a history that the volume has discarded.
   std::optional<proto::SealReport> report;
   TimePoint report_time;
@@ -55,11 +63,20 @@ bool has_running_witness(std::span<const Participant> participants, Epoch last_e
 // Returns the number of witnesses, without those whose dropped records the longest log lacks.
 int count_intact_witnesses(std::span<const Participant> participants, Epoch last_epoch);
 
+// Returns whether an intact witness is fresh, and the longest log reaches `known_commit_index`.
+bool has_fresh_log(std::span<const Participant> participants, Epoch last_epoch,
+                   LogIndex known_commit_index);
+
 // Returns whether the reports contain every write that `last_epoch` acknowledged, without an
 // operator's confirmation. `participants` includes every member of `last_epoch`, which is known to
 // have committed `known_commit_index`.
 bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_epoch,
                           LogIndex known_commit_index);
+
+// Returns the same, with kIfFresh in place of the missing members. An operator who accepts a loss
+// may know that a fresh witness is a recent copy.
+bool has_complete_log(std::span<const Participant> participants, Epoch last_epoch,
+                      LogIndex known_commit_index);
 
 // Returns the last index of `status` that belongs to the log of `last_epoch`.
 LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch);
@@ -67,8 +84,8 @@ LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch);
 // Returns the longest log among the reports, without checking that it is the latest.
 Reconciliation find_longest_log(std::span<const Participant> participants, Epoch last_epoch);
 
-// Returns the log of the new epoch, or nullopt unless the witnesses suffice or the operator has
-// confirmed one. Among equally good sources the first is chosen.
+// Returns the log of the new epoch, or nullopt unless it is complete or the operator has accepted
+// the loss. Among equally good sources the first is chosen.
 std::optional<Reconciliation> reconcile_logs(std::span<const Participant> participants,
                                              Epoch last_epoch, LogIndex known_commit_index = 0);
 

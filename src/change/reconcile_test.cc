@@ -47,6 +47,17 @@ Participant lose_disk(Participant participant) {
   return participant;
 }
 
+Participant make_stamped_member(std::uint32_t number, proto::Freshness freshness) {
+  Participant participant = make_restarted_member(number);
+  participant.report.value().mutable_status()->set_freshness(freshness);
+  return participant;
+}
+
+Participant make_removed_member(std::uint32_t number) {
+  return {
+      .server = make_server(number), .was_member = true, .is_disk_lost = true, .is_removed = true};
+}
+
 Participant add_lease(Participant participant, std::uint32_t reader, Duration remaining,
                       std::uint64_t client_id = 1) {
   proto::LeaseExpiry& lease = *participant.report->add_leases();
@@ -93,7 +104,7 @@ TEST(WitnessCheckTest, MemberThatDroppedRecordsCountsOnlyIfTheLogCoversThem) {
   EXPECT_FALSE(reconcile({damaged, make_restarted_member(2, {2, 11})}));
   EXPECT_TRUE(
       reconcile({damaged, make_restarted_member(2, {2, 11}), make_restarted_member(3, {2, 11})}));
-  damaged.is_confirmed = true;
+  damaged.confirmation = Confirmation::kAcceptLoss;
   EXPECT_TRUE(reconcile({damaged, make_restarted_member(2, {2, 11})}));
 }
 
@@ -119,7 +130,7 @@ TEST(WitnessCheckTest, UnverifiedRecordCountsOnlyIfAnotherWitnessHasTheSameData)
   // The other member may be on an old disk, so the record may be acknowledged.
   Participant holder = make_holder(1, 10);
   EXPECT_FALSE(reconcile({holder, short_member}));
-  holder.is_confirmed = true;
+  holder.confirmation = Confirmation::kAcceptLoss;
   EXPECT_EQ(get_last_index({holder, short_member}), 6);
 }
 
@@ -143,8 +154,36 @@ TEST(WitnessCheckTest, LoneRestartedMemberIsRefusedWhenEveryOtherDiskIsLostOrOld
 
 TEST(WitnessCheckTest, LoneRestartedMemberIsAcceptedWhenTheOperatorConfirmsIt) {
   Participant participant = make_restarted_member(1);
-  participant.is_confirmed = true;
+  participant.confirmation = Confirmation::kIfFresh;
+  EXPECT_FALSE(reconcile({participant, make_silent_member(2)}));
+  participant.confirmation = Confirmation::kAcceptLoss;
   EXPECT_TRUE(reconcile({participant, make_silent_member(2)}));
+}
+
+TEST(WitnessCheckTest, OneFreshMemberSufficesOnceNoMemberIsMissing) {
+  const Participant fresh = make_stamped_member(1, proto::FRESH);
+  EXPECT_TRUE(reconcile({fresh, make_stamped_member(2, proto::STALE), make_removed_member(3)}));
+  EXPECT_TRUE(reconcile({fresh, lose_disk(make_silent_member(2))}));
+  EXPECT_FALSE(reconcile({fresh, make_stamped_member(2, proto::FRESH), make_silent_member(3)}));
+}
+
+TEST(WitnessCheckTest, StaleMembersNeverSuffice) {
+  EXPECT_FALSE(reconcile({make_stamped_member(1, proto::STALE),
+                          make_stamped_member(2, proto::STALE), make_restarted_member(3)}));
+}
+
+TEST(WitnessCheckTest, RemovalEndsNoWaitOfMembersWithoutStamps) {
+  EXPECT_FALSE(
+      reconcile({make_restarted_member(1), make_restarted_member(2), make_removed_member(3)}));
+}
+
+TEST(WitnessCheckTest, ConfirmationWithoutAnAcceptedLossNeedsAFreshAndCompleteLog) {
+  Participant participant = make_stamped_member(1, proto::FRESH);
+  participant.confirmation = Confirmation::kIfFresh;
+  EXPECT_TRUE(reconcile({participant, make_silent_member(2)}));
+  EXPECT_FALSE(reconcile_logs(std::vector{participant, make_silent_member(2)}, kLastEpoch, 1));
+  participant.report->mutable_status()->set_dropped_last_index(1);
+  EXPECT_FALSE(reconcile({participant, make_silent_member(2)}));
 }
 
 TEST(WitnessCheckTest, NewDiskOldDiskAndJoiningServerAreNotWitnesses) {

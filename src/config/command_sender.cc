@@ -59,6 +59,8 @@ void CommandSender::send_commands() {
       count_probe("config.commands_dropped");
     } else if (catalog.get_phase() == LeaderPhase::kActive) {
       header.set_incarnation(chains_.get_server(id).heartbeat.incarnation());
+      *header.mutable_stamp_offer() =
+          stamps_.make_offer(id, catalog.get_time(), catalog.is_format_3_enabled());
       header.clear_zone_servers();
       if (recipient.sent_server_numbers != committed.get_server_numbers()) {
         recipient.sent_server_numbers = committed.get_server_numbers();

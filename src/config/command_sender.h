@@ -8,6 +8,7 @@
 #include "base/interval_set.h"
 #include "config/chains/chain_table.h"
 #include "config/common/task.h"
+#include "config/liveness/stamp_table.h"
 #include "io/transport.h"
 
 namespace catena::config {
@@ -16,8 +17,12 @@ namespace catena::config {
 // were queued in it. It sends nothing unless the leader is active.
 class CommandSender {
  public:
-  CommandSender(EventLoop& loop, Transport& transport, const ChainTable& chains)
-      : transport_(transport), chains_(chains), send_task_(loop, [this] { send_commands(); }) {}
+  CommandSender(EventLoop& loop, Transport& transport, const ChainTable& chains,
+                const StampTable& stamps)
+      : transport_(transport),
+        chains_(chains),
+        stamps_(stamps),
+        send_task_(loop, [this] { send_commands(); }) {}
 
   // See ChainActions for both.
   void queue_commands(NodeId server, const proto::ServerCommands& commands);
@@ -45,6 +50,7 @@ class CommandSender {
 
   Transport& transport_;
   const ChainTable& chains_;
+  const StampTable& stamps_;
   absl::flat_hash_map<NodeId, Recipient> recipients_;
   std::vector<NodeId> queued_servers_;
   Task send_task_;

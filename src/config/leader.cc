@@ -29,7 +29,11 @@ Leader::Leader(const ReplicaContext& context, Host& host)
       tick_time_(catalog_.start_time),
       tick_task_(context.loop, kScheduleInterval, [this] { handle_tick(); }),
       announcement_task_(context.loop, kAnnouncementInterval,
-                         [this] { components_.commands.announce_revision(); }) {
+                         [this] { components_.commands.announce_revision(); }),
+      stamp_task_(context.loop, StampTable::kTickInterval, [this] {
+        components_.stamps.start_tick(zone_.get_time());
+        commit_stamps();
+      }) {
   spdlog::info("{} is the leader with term={} revision={} volume_count={}", context.options.self,
                catalog_.term, start_revision_, catalog_.get_volume_names().size());
   if (context.committed.get_cluster().is_rolled_back()) {
@@ -83,6 +87,14 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   }
   zone_.committed.get_revocation_log().copy_after(heartbeat.revocation_revision(),
                                                   *reply.mutable_revocations());
+  if (components_.stamps.handle_echo(sender, heartbeat.stamp())) {
+    commit_stamps();
+  }
+  // The stamps of an unchecked store may be outdated.
+  if (catalog_.get_phase() == LeaderPhase::kActive) {
+    *reply.mutable_stamp_offer() =
+        components_.stamps.make_offer(sender, zone_.get_time(), catalog_.is_format_3_enabled());
+  }
   catalog_.add_server(sender);
   const ServerState& server = zone_.get_server(sender);
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
@@ -296,6 +308,12 @@ void Leader::open_format_gate() {
 // The refusal starts before the format is committed, so that no older server joins meanwhile.
 bool Leader::is_outdated(NodeId server) const {
   return zone_.format_gate.is_below(server, catalog_.get_format());
+}
+
+void Leader::commit_stamps() {
+  if (catalog_.get_phase() == LeaderPhase::kActive && components_.stamps.has_changes()) {
+    catalog_.write_stamps(components_.stamps.take_record());
+  }
 }
 
 void Leader::start_term() {

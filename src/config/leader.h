@@ -45,7 +45,6 @@ class Leader {
   }
   // Returns the interval at which gateways should report each volume.
   Duration handle_guest_report(NodeId gateway, proto::GuestReport report, bool has_report) {
-    components_.chains.handle_guest_report(report);
     components_.registry.handle_report(gateway, std::move(report), has_report);
     return zone_.guests.get_report_interval();
   }
@@ -81,6 +80,7 @@ class Leader {
   [[nodiscard]] bool is_scheduling() const;
   void open_format_gate();
   [[nodiscard]] bool is_outdated(NodeId server) const;
+  void commit_stamps();
   void start_term();
   void verify_by_majority();
   [[nodiscard]] bool proves_rollback(const ServerState& server,
@@ -104,6 +104,7 @@ class Leader {
   TimePoint tick_time_;
   PeriodicTask tick_task_;
   PeriodicTask announcement_task_;
+  PeriodicTask stamp_task_;
 };
 
 }  // namespace catena::config

@@ -31,7 +31,8 @@ LeaderComponents::LeaderComponents(const ReplicaContext& context,
       registry(context.loop, catalog, *this),
       handovers(context.loop, context.transport, context.gateways),
       chains({context.loop, catalog, health, context.gateways, *this, context.counters}),
-      commands(context.loop, context.transport, chains.get_table()),
+      stamps(catalog.term, context.committed.get_stamps()),
+      commands(context.loop, context.transport, chains.get_table(), stamps),
       format_gate(context.committed, context.options),
       view{{context.options, context.committed, context.gateways},
            catalog,
@@ -58,11 +59,15 @@ void LeaderComponents::apply_registration(NodeId server, const proto::Registrati
   if (registration.disk_id() == 0) {
     health.mark_disk_failed(server);
   }
+  const bool was_missed = health.get_server(server).record.is_missed_by_rebuild();
   catalog.change_server(
       server, [&](proto::ServerRecord& record) { update_server_record(record, registration); });
   commands.handle_registration(server);
   chains.handle_registration(health.get_server(server), registration);
   health.handle_registered(server);
+  if (was_missed) {
+    chains.handle_missed_server_change();
+  }
 }
 
 }  // namespace catena::config

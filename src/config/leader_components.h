@@ -35,6 +35,7 @@ class LeaderComponents final : Catalog::Listener,
   GatewayRegistry registry;
   HandoverRequests handovers;
   ChainController chains;
+  StampTable stamps;
   CommandSender commands;
   FormatGate format_gate;
   const ZoneView view;

@@ -24,9 +24,13 @@ void DiskStamper::handle_offer(const proto::StampOffer& offer, std::uint64_t cha
     verdict_ = verdict;
     host_.lower_freshness(verdict);
   }
-  // A stamp in each term keeps a deposed leader from raising an old copy above the record.
-  const bool needs_stamp = !has_stamped_ || change_count != stamped_change_count_ ||
-                           get_stamp_term(offer.next_value()) != get_stamp_term(stamp_.value());
+  // A stamp in each term keeps a deposed leader from raising an old copy above the record. An
+  // unchanged disk that matches the record takes none, which would make the original stale if this
+  // one is a recent copy.
+  const bool needs_stamp =
+      change_count != stamped_change_count_ ||
+      (has_stamped_ ? get_stamp_term(offer.next_value()) != get_stamp_term(stamp_.value())
+                    : recorded_value == 0 || recorded_value != stamp_.value());
   if (needs_stamp && !is_stamping_ &&
       offer.next_value() > std::max(stamp_.value(), recorded_value)) {
     stamped_change_count_ = change_count;

@@ -12,7 +12,7 @@ class DiskStamperTest : public ::testing::Test {
  protected:
   DiskStamperTest() {
     chain_.change_chain({0, kServer});
-    chain_.open_session();
+    chain_.acquire_volume();
     exchange_stamps();
   }
 
@@ -37,7 +37,7 @@ class DiskStamperTest : public ::testing::Test {
 
   proto::Freshness restart_server(const DiskImage* image = nullptr) {
     chain_.restart(kServer, image);
-    EXPECT_TRUE(exchange_stamps());
+    exchange_stamps();
     return get_freshness();
   }
 
@@ -62,11 +62,14 @@ TEST_F(DiskStamperTest, IdleServerStoresOneStampInEachTerm) {
 TEST_F(DiskStamperTest, CurrentDiskIsFreshAfterAPowerLoss) {
   make_old_image();
   EXPECT_EQ(restart_server(), proto::FRESH);
+  EXPECT_FALSE(exchange_stamps());
 }
 
 TEST_F(DiskStamperTest, OldDiskStaysStaleUntilItsNextActivation) {
   const DiskImage image = make_old_image();
+  const std::uint64_t original_value = recorded_.value();
   EXPECT_EQ(restart_server(&image), proto::STALE);
+  ASSERT_GT(recorded_.value(), original_value);
   EXPECT_EQ(restart_server(), proto::STALE);
   chain_.prepare_chain({0, kServer});
   EXPECT_EQ(get_freshness(), proto::STALE);

@@ -23,13 +23,19 @@ LogPosition get_log_position(const proto::ReplicaStatus& status) {
           .commit_index = status.commit_index()};
 }
 
-bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks) {
-  return std::ranges::any_of(rollbacks, [&](const proto::Rollback& rollback) {
+const proto::Rollback* find_discarding_rollback(const LogPosition& position,
+                                                const Rollbacks& rollbacks) {
+  const auto first = std::ranges::find_if(rollbacks, [&](const proto::Rollback& rollback) {
     // A Prepare of the rollback's epoch or a later one, complete or not, has checked the replica.
     return std::max(position.prepared_epoch, position.known_epoch) < rollback.epoch() &&
            (position.known_epoch > rollback.previous_epoch() ||
             position.commit_index > rollback.last_index());
   });
+  return first == rollbacks.end() ? nullptr : &*first;
+}
+
+bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks) {
+  return find_discarding_rollback(position, rollbacks) != nullptr;
 }
 
 bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volume) {

@@ -24,7 +24,10 @@ std::uint64_t get_known_epoch(std::uint64_t previous_epoch, std::uint64_t activa
                               const proto::ChainDecision& decision);
 LogPosition get_log_position(const proto::ReplicaStatus& status);
 
-// Returns whether the replica may hold a write that one of `rollbacks` has discarded.
+// Returns the first of `rollbacks` that may have discarded a write of the replica, or null.
+const proto::Rollback* find_discarding_rollback(const LogPosition& position,
+                                                const Rollbacks& rollbacks);
+// Returns whether there is one.
 bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks);
 // Also true if the replica belongs to a successor of the volume's epoch that a rebuild has missed.
 bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volume);

@@ -133,7 +133,7 @@ def confirm_old_disk(run: AuditRun) -> None:
             run.cluster.start_nodes([member])
             volume.restart_guest()
             wait_until(lambda: not run.cluster.run_once("volume", "confirm", volume.name,
-                                                        member).returncode,
+                                                        member, "--accept-loss").returncode,
                        HEAL_TIMEOUT_SECONDS, "catena volume confirm")
             outcome = fenced_guest.write_bytes(0, os.urandom(BLOCK_BYTES))
             if outcome not in ("EPERM", "EIO"):
@@ -165,7 +165,7 @@ def rebuild_without_servers(run: AuditRun) -> None:
                 wait_until(lambda: not cluster.run_once("config", "rebuild", "--force").returncode,
                            HEAL_TIMEOUT_SECONDS, "catena config rebuild --force")
                 wait_until(lambda: not cluster.run_once("volume", "confirm", volume.name,
-                                                        former_member).returncode,
+                                                        former_member, "--accept-loss").returncode,
                            HEAL_TIMEOUT_SECONDS, "catena volume confirm")
                 cluster.start_nodes(cluster.list_nodes("gateway"))
                 volume.blocks = saved_blocks

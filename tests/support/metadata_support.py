@@ -4,11 +4,13 @@ import json
 import shutil
 import ssl
 import subprocess
+import time
 
 from harness import BLOCK_SIZE, CONFIG_NODES, HEAL_TIMEOUT, require_condition, wait_until
 
 ETCD_NODES = [node for node in CONFIG_NODES if node.startswith("etcd")]
 BLOCK_COUNT = 16
+STAMP_WINDOW = 2  # Seconds; see docs/guarantees.md.
 
 
 def get_status(cluster):
@@ -28,6 +30,16 @@ def require_status(cluster, predicate, description):
 def require_server_count(cluster, server_count):
     require_status(cluster, lambda status: status["servers"]["up"] == server_count,
                    f"servers.up == {server_count}")
+
+
+def wait_for_stamps(cluster):
+    """An idle zone commits nothing once the stamps of its last writes are recorded."""
+    def is_revision_stable():
+        revision = cluster.run_json("status")["config"]["revision"]
+        time.sleep(STAMP_WINDOW)
+        return cluster.run_json("status")["config"]["revision"] == revision
+
+    require_condition(wait_until(is_revision_stable, HEAL_TIMEOUT), "the leader keeps committing")
 
 
 def has_problem(status, kind):

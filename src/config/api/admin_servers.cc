@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
+#include "config/chains/witness_wait.h"
 #include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
 #include "config/status/server_problems.h"
@@ -73,6 +74,29 @@ Status check_no_missed_replica(const ServerState& server) {
                       "{} holds data of the volume with id={} that the last rebuild missed; run "
                       "`catena config rebuild` while it is up",
                       server.id, server.record.missed_volume_id());
+  }
+  return {};
+}
+
+// Lets the volumes that wait only for `server` continue from their other members.
+Status confirm_unproven_volumes(const AdminContext& context, const ServerState& server,
+                                bool accepts_loss) {
+  const ChainTable& chains = context.zone.chains;
+  if (server.record.mode() == proto::ServerRecord::REMOVED) {
+    return {};
+  }
+  const std::vector<VolumeId> ids = list_unproven_volumes(chains, server);
+  if (!ids.empty() && !accepts_loss) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no server other than {} is proven to have the last writes of volume {}{}; "
+                      "start it with its disk, or give them up with --accept-loss",
+                      server.id,
+                      quote_text(chains.get_volume(ids.front()).record.volume().spec().name()),
+                      ids.size() > 1 ? fmt::format(" and {} more", ids.size() - 1) : "");
+  }
+  for (const VolumeId id : ids) {
+    const WitnessSurvey survey = survey_witnesses(chains, chains.get_volume(id), server.id);
+    context.chains.confirm_witness(id, survey.witnesses.front(), Confirmation::kAcceptLoss);
   }
   return {};
 }
@@ -161,9 +185,14 @@ AdminResult remove_server(const AdminContext& context, const admin::RemoveServer
   if (!request.force() && server->record.mode() != proto::ServerRecord::REMOVED) {
     CATENA_RETURN_IF_ERROR(check_no_missed_replica(*server));
   }
+  CATENA_RETURN_IF_ERROR(confirm_unproven_volumes(context, *server, request.accept_loss()));
   context.health.discard_registration(server->id);
   context.chains.discard_registration(server->id);
-  return set_mode(context, *server, proto::ServerRecord::REMOVED);
+  admin::Response response = set_mode(context, *server, proto::ServerRecord::REMOVED);
+  if (server->record.is_missed_by_rebuild()) {
+    context.chains.handle_missed_server_change();
+  }
+  return response;
 }
 
 AdminResult set_maintenance(const AdminContext& context,

@@ -14,6 +14,7 @@
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/volume_controller.h"
+#include "config/chains/witness_wait.h"
 #include "config/rebuild/missed_specs.h"
 #include "config/status/admin_reports.h"
 
@@ -549,7 +550,17 @@ Result<AdminOperation> confirm_witness(const AdminContext& context,
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
                           find_named_volume(zone.chains, request.name()));
   CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
+  const auto check_loss = [&](bool is_proven) -> Status {
+    if (is_proven || request.accept_loss()) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{0} is not proven to have the last writes of volume {1}; see `catena volume "
+                      "explain {1}`, or give them up with --accept-loss",
+                      server, request.name());
+  };
   if (server == find_unverified_replica(*volume)) {
+    CATENA_RETURN_IF_ERROR(check_loss(false));
     context.chains.confirm_unverified_replica(volume->id, server);
     return wait_until_resumed(context, *volume, server, /*is_confirmation_stored=*/true);
   }
@@ -562,7 +573,10 @@ Result<AdminOperation> confirm_witness(const AdminContext& context,
                       "{} is not a reachable, restarted member of volume {}", server,
                       quote_text(request.name()));
   }
-  context.chains.confirm_witness(volume->id, server);
+  CATENA_RETURN_IF_ERROR(check_loss(survey_witnesses(zone.chains, *volume).is_proven));
+  context.chains.confirm_witness(
+      volume->id, server,
+      request.accept_loss() ? Confirmation::kAcceptLoss : Confirmation::kIfFresh);
   return wait_until_resumed(context, *volume, server, /*is_confirmation_stored=*/false);
 }
 

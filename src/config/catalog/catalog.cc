@@ -179,13 +179,6 @@ void Catalog::write_volume(VolumeId id, VolumeWrite write) {
   change_volume(id, [write](proto::VolumeRecord&) { return write; });
 }
 
-void Catalog::write_commit_position(VolumeId id, Epoch epoch, LogIndex commit_index) {
-  proto::VolumeRecord& record = volumes_.at(id)->record;
-  record.set_commit_epoch(epoch);
-  record.set_commit_index(commit_index);
-  committer_.write(make_volume_key(id), record, CommitPriority::kBackground);
-}
-
 void Catalog::erase_volume(VolumeId id) {
   const proto::Volume& record = get_volume(id).volume();
   CATENA_CHECK(record.is_deleted(), "volume={} is erased, but not deleted", id);
@@ -257,6 +250,10 @@ void Catalog::write_gateway(NodeId id, const std::string& host, CommitPriority p
   record.set_id(std::to_underlying(id));
   record.set_host(host);
   committer_.write(make_gateway_key(id), record, priority);
+}
+
+void Catalog::write_stamps(const proto::StampsRecord& record) {
+  committer_.write(std::string(kStampsKey), record, CommitPriority::kBackground);
 }
 
 void Catalog::write_usage(const admin::TenantUsage& usage) {

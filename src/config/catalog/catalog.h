@@ -120,8 +120,6 @@ class Catalog {
   void change_volume(VolumeId id, VolumeWrite write, Editor<void, proto::VolumeRecord> edit);
   // Writes the deferred changes, if any, with a new revision.
   void write_volume(VolumeId id, VolumeWrite write);
-  // The volume's revision stays, because neither its members nor its gateways need the position.
-  void write_commit_position(VolumeId id, Epoch epoch, LogIndex commit_index);
   // Requires a deleted volume.
   void erase_volume(VolumeId id);
 
@@ -162,6 +160,8 @@ class Catalog {
 
   void write_gateway(NodeId id, const std::string& host, CommitPriority priority);
   void erase_gateway(NodeId id) { committer_.erase(make_gateway_key(id)); }
+  void write_stamps(const proto::StampsRecord& record);
+  void erase_stamps() { committer_.erase(std::string(kStampsKey)); }
   void write_usage(const admin::TenantUsage& usage);
   void write_request(std::string_view name, const proto::RequestRecord& record);
   void erase_request(std::string_view name) { committer_.erase(make_request_key(name)); }

@@ -9,9 +9,11 @@
 #include "base/probe.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/commit_query.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/salvage.h"
 #include "config/chains/stall_reports.h"
+#include "config/chains/witness_wait.h"
 #include "config/liveness/penalty.h"
 #include "wire/message_type.h"
 #include "wire/volume_record.h"
@@ -70,6 +72,7 @@ bool bind_participants(ChainTable& chains, VolumeState& volume) {
     if (participant.was_member) {
       participant.is_disk_lost =
           is_disk_gone(server, find_member(volume.record.volume(), server.id)->disk_id());
+      participant.is_removed = server.record.mode() == proto::ServerRecord::REMOVED;
     }
     if (std::exchange(participant.incarnation, incarnation) != incarnation && incarnation != 0) {
       volume.resend_time = kDistantPast;
@@ -153,7 +156,9 @@ bool advance_seal_phase(ChainTable& chains, VolumeState& volume) {
   } else if (query_gateway_commits(chains, volume,
                                    kUnresponsiveFactor * chains.get_failure_timeout())) {
     return true;
-  } else if (coordinator.reconcile(get_known_commit_index(volume))) {
+  } else if ((volume.confirmation == Confirmation::kAcceptLoss ||
+              !may_have_moved(chains, volume)) &&
+             coordinator.reconcile(get_known_commit_index(volume))) {
     change.data_loss = find_possible_data_loss(chains, volume);
   }
   if (coordinator.get_log()) {
@@ -162,13 +167,13 @@ bool advance_seal_phase(ChainTable& chains, VolumeState& volume) {
     revoke_leases(chains, volume);
   } else if (!coordinator.is_any_awaited(coordinator.get_participants())) {
     count_probe("config.witness_check_failed");
-    chains.blockers[volume.id] = describe_missing_witness(volume);
+    chains.blockers[volume.id] = describe_missing_witness(chains, volume);
     abandon_change(chains, volume, kWitnessRetryDelay);
     return false;
   } else if (chains.get_time() - change.phase_start_time >
              kUnresponsiveFactor * chains.get_failure_timeout()) {
     // A leaving member sends heartbeats, but no report.
-    chains.blockers[volume.id] = describe_missing_witness(volume);
+    chains.blockers[volume.id] = describe_missing_witness(chains, volume);
   }
   return true;
 }
@@ -279,7 +284,7 @@ void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& m
   coordinator.add_leaving_members();
   coordinator.set_size_bytes(volume.record.pending_size_bytes());
   if (Participant* witness = coordinator.find_participant(volume.confirmed_witness)) {
-    witness->is_confirmed = true;
+    witness->confirmation = volume.confirmation;
   }
   volume.is_sealed = true;
   chains.set_phase(volume, VolumePhase::kChanging);
@@ -355,6 +360,7 @@ void finish_change(ChainTable& chains, VolumeState& volume, proto::ChainDecision
   chains.set_phase(volume, VolumePhase::kCommitting);
   volume.activation_time = chains.get_time();
   volume.confirmed_witness = NodeId::kNone;
+  volume.confirmation = Confirmation::kNone;
   volume.stall = {};
   volume.retry_backoff.reset();
   chains.blockers.erase(volume.id);

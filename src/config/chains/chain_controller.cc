@@ -4,6 +4,7 @@
 #include "config/chains/commit_query.h"
 #include "config/chains/dropped_replicas.h"
 #include "config/chains/inventory.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/salvage.h"
 #include "config/chains/urgent_change.h"
@@ -64,6 +65,8 @@ void ChainController::handle_server_change(const ServerState& server) {
                       });
 }
 
+void ChainController::handle_missed_server_change() { update_rebuild_blockers(chains_); }
+
 void ChainController::handle_heartbeat(const ServerState& server, const StalledVolumes& stalls) {
   if (is_commandable(server)) {
     stall_reports_.handle_reports(server.id, stalls);
@@ -116,9 +119,10 @@ void ChainController::request_working_chain(VolumeId id, TimePoint start_time) {
   stall_reports_.handle_report(NodeId::kNone, volume, stall);
 }
 
-void ChainController::confirm_witness(VolumeId id, NodeId server) {
+void ChainController::confirm_witness(VolumeId id, NodeId server, Confirmation confirmation) {
   VolumeState& volume = chains_.get_volume(id);
   volume.confirmed_witness = server;
+  volume.confirmation = std::max(volume.confirmation, confirmation);
   volume.retry_time = kDistantPast;
 }
 

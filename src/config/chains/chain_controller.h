@@ -3,7 +3,6 @@
 #include <span>
 
 #include "config/chains/chain_table.h"
-#include "config/chains/commit_recorder.h"
 #include "config/chains/recovery_executor.h"
 #include "config/chains/stall_reports.h"
 #include "config/common/admin_operation.h"
@@ -40,6 +39,9 @@ class ChainController {
   void handle_server_update(const ServerState& server) { chains_.publish_server(server); }
   void handle_server_change(const ServerState& server);
 
+  // A server that a rebuild has missed has returned or was removed.
+  void handle_missed_server_change();
+
   // From storage servers.
 
   void handle_latency_sample(Duration latency) { chains_.scheduler.add_latency_sample(latency); }
@@ -57,9 +59,6 @@ class ChainController {
   void handle_gateway_stalls(const StalledVolumes& stalls) {
     stall_reports_.handle_reports(NodeId::kNone, stalls);
   }
-  void handle_guest_report(const proto::GuestReport& report) {
-    commit_recorder_.handle_report(report);
-  }
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);
   void handle_commit_query_reply(NodeId gateway, const CommitQuery& reply);
 
@@ -71,8 +70,8 @@ class ChainController {
   void delete_volume(VolumeId id);
   // Has the chain repaired as if guest I/O had waited for it since `start_time`.
   void request_working_chain(VolumeId id, TimePoint start_time);
-  // Accepts the member `server` as the only witness of the last active epoch.
-  void confirm_witness(VolumeId id, NodeId server);
+  // Ends the wait for other members than `server`, until the next epoch or election.
+  void confirm_witness(VolumeId id, NodeId server, Confirmation confirmation);
   // Lets the volume use the replica that find_unverified_replica has returned.
   void confirm_unverified_replica(VolumeId id, NodeId server);
   // See salvage.h and write_position.h. The controller must outlive the operations.
@@ -87,7 +86,6 @@ class ChainController {
   ChainTable chains_;
   StallReports stall_reports_{chains_};
   RecoveryExecutor recovery_{chains_};
-  CommitRecorder commit_recorder_{chains_};
 };
 
 }  // namespace catena::config

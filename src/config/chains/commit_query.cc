@@ -15,7 +15,7 @@ bool relies_on_restarted_witnesses(const VolumeState& volume) {
   const auto participants = volume.change->coordinator.get_participants();
   const Epoch last_epoch = volume.record.volume().epoch();
   return last_epoch != 0 && !has_running_witness(participants, last_epoch) &&
-         has_enough_witnesses(participants, last_epoch, get_known_commit_index(volume));
+         has_complete_log(participants, last_epoch, get_known_commit_index(volume));
 }
 
 }  // namespace

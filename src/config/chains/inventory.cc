@@ -108,6 +108,9 @@ VolumeState* apply_status(ChainTable& chains, const ServerState& server,
   *replica = {.server = server.id,
               .is_full = status.gaps().empty(),
               .has_damage = status.has_damage(),
+              .has_dropped_records = status.dropped_last_index() != 0,
+              .freshness = status.freshness(),
+              .last_index = status.last_index(),
               .prepared_epoch = status.prepared_epoch(),
               .sealed_epoch = status.sealed_epoch(),
               .active_epoch = status.active_epoch(),
@@ -120,7 +123,8 @@ VolumeState* apply_status(ChainTable& chains, const ServerState& server,
     chains.get_inventory(server.id).digest ^= hash_volume_id(volume->id);
   }
   const auto get_chain_state = [](const ReplicaState& state) {
-    return std::tie(state.is_full, state.has_damage, state.prepared_epoch, state.sealed_epoch);
+    return std::tie(state.is_full, state.has_damage, state.freshness, state.prepared_epoch,
+                    state.sealed_epoch);
   };
   // The confirmations of an activation cause one evaluation, after the last of them.
   const bool has_activity_changed =

@@ -15,51 +15,6 @@
 namespace catena::config {
 namespace {
 
-// Returns why the log of the restarted `witnesses` is known to be incomplete, or an empty string.
-std::string describe_incomplete_log(const VolumeState& volume,
-                                    std::span<const Participant* const> witnesses) {
-  const auto participants = volume.change->coordinator.get_participants();
-  const Epoch last_epoch = volume.record.volume().epoch();
-  const LogIndex last_index = find_longest_log(participants, last_epoch).last_index;
-  if (last_index < get_known_commit_index(volume)) {
-    return "the reachable members lack acknowledged writes, so they run on old or damaged disks";
-  }
-  const auto damaged = std::ranges::find_if(witnesses, [&](const Participant* witness) {
-    return has_dropped_records_above(*witness, last_index);
-  });
-  if (damaged == witnesses.end() ||
-      count_intact_witnesses(participants, last_epoch) >= kMinRestartedWitnessCount) {
-    return {};
-  }
-  return fmt::format("{} has found its last writes damaged, and no reachable member has them",
-                     (*damaged)->server);
-}
-
-// All `witnesses` have restarted. `reason` is empty unless their log is known to be incomplete.
-Blocker describe_witness_wait(const proto::Volume& record, std::span<const NodeId> witnesses,
-                              std::span<const NodeId> missing, std::string reason) {
-  const std::string awaited = missing.empty() ? "the original disk of another member"
-                                              : fmt::format("{}", fmt::join(missing, " and "));
-  if (witnesses.empty() && missing.empty()) {
-    return {"every member has lost its disk or runs on an old one; restore the disk of one member",
-            fmt::format("catena volume salvage {}", record.spec().name())};
-  }
-  if (witnesses.empty()) {
-    return {fmt::format("no reachable server holds the latest writes; waiting for {}", awaited)};
-  }
-  if (reason.empty() && std::ssize(witnesses) >= kMinRestartedWitnessCount && !missing.empty()) {
-    // It names no witness, so that `catena status` groups the volumes that await one server.
-    return {fmt::format("the other members have restarted and may hold old disks; waiting for {}",
-                        awaited),
-            fmt::format("catena server remove {}", missing.front())};
-  }
-  if (reason.empty()) {
-    reason = fmt::format("{} has restarted and may hold an old disk", witnesses.front());
-  }
-  return {fmt::format("{}; waiting for {}", reason, awaited),
-          fmt::format("catena volume confirm {} {}", record.spec().name(), witnesses.front())};
-}
-
 // Version 0.1.0 stored neither a name history nor the previous epoch of a Prepare.
 bool is_format_1_replica(const proto::Volume& record, const proto::ReplicaStatus& status) {
   return !record.spec().has_name_history() && status.previous_epoch() == 0;
@@ -105,7 +60,8 @@ bool add_format_1_rollback(proto::Volume& record, NodeId server,
   return true;
 }
 
-void set_data_loss(proto::Volume& record, const proto::DataLoss& loss) {
+void set_data_loss(proto::Volume& record, proto::DataLoss loss, Epoch epoch) {
+  loss.set_epoch(std::max<Epoch>(epoch, record.data_loss().epoch()));
   *record.mutable_data_loss() = loss;
   spdlog::warn("volume {}: {}", record.spec().name(), describe_data_loss(loss));
 }
@@ -125,63 +81,16 @@ LogIndex get_known_commit_index(const VolumeState& volume) {
   return epoch == volume.record.volume().epoch() ? commit_index : LogIndex{0};
 }
 
-Blocker describe_missing_witness(const VolumeState& volume) {
-  const proto::Volume& record = volume.record.volume();
-  std::vector<NodeId> missing;
-  std::vector<const Participant*> witnesses;
-  for (const Participant& participant : volume.change->coordinator.get_participants()) {
-    if (is_witness(participant, record.epoch())) {
-      witnesses.push_back(&participant);
-    } else if (is_missing_member(participant)) {
-      missing.push_back(participant.server);
-    }
-  }
-  std::vector<NodeId> servers;
-  std::ranges::transform(witnesses, std::back_inserter(servers), &Participant::server);
-  return describe_witness_wait(record, servers, missing,
-                               describe_incomplete_log(volume, witnesses));
-}
-
-std::optional<Blocker> predict_missing_witness(const ChainTable& chains,
-                                               const VolumeState& volume) {
-  const proto::Volume& record = volume.record.volume();
-  std::vector<NodeId> missing;
-  std::vector<NodeId> witnesses;
-  for (const proto::Member& member : record.members()) {
-    const ServerState& server = chains.get_server(NodeId{member.server()});
-    const ReplicaState* replica = find_replica(volume, server.id);
-    if (is_disk_gone(server, member.disk_id())) {
-      continue;
-    }
-    // Only a process that has been sealed can have prepared the epoch.
-    if (server.liveness == Liveness::kUnknown ||
-        (is_commandable(server) && replica != nullptr && replica->sealed_epoch != 0)) {
-      return std::nullopt;
-    }
-    if (!is_commandable(server)) {
-      missing.push_back(server.id);
-    } else if (replica != nullptr && replica->prepared_epoch >= record.epoch()) {
-      witnesses.push_back(server.id);
-    }
-  }
-  if (record.epoch() == 0 || witnesses.empty() || missing.empty()) {
-    return std::nullopt;
-  }
-  return describe_witness_wait(record, witnesses, missing, {});
-}
-
 std::optional<proto::DataLoss> find_possible_data_loss(const ChainTable& chains,
                                                        const VolumeState& volume) {
-  const auto participants = volume.change->coordinator.get_participants();
-  const auto witness = std::ranges::find_if(participants, &Participant::is_confirmed);
-  // The servers that a rebuild has missed may hold a later chain.
-  const bool may_have_moved = witness != participants.end() && volume.record.is_rebuilt() &&
-                              !chains.catalog.list_missed_servers().empty();
-  if (!volume.change->coordinator.is_confirmation_used() && !may_have_moved) {
+  if (!volume.change->coordinator.is_loss_accepted() && !may_have_moved(chains, volume)) {
     return std::nullopt;
   }
-  count_probe("config.confirmation_used");
-  return make_confirmed_loss(chains, witness->server);
+  CATENA_CHECK(volume.confirmation == Confirmation::kAcceptLoss,
+               "volume={} may lose writes with confirmation={}", volume.id,
+               std::to_underlying(volume.confirmation));
+  count_probe("config.loss_accepted");
+  return make_confirmed_loss(chains, volume.confirmed_witness);
 }
 
 proto::DataLoss make_data_loss(const ChainTable& chains, proto::DataLoss::Cause cause,
@@ -205,7 +114,7 @@ void record_rollback(ChainTable& chains, VolumeState& volume, const proto::Rollb
     }
     entry.clear_is_rebuilt();
     if (data_loss) {
-      set_data_loss(record, *data_loss);
+      set_data_loss(record, *data_loss, rollback.epoch());
     }
   });
 }
@@ -222,13 +131,14 @@ void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId serve
                  ? VolumeWrite::kForMembers
                  : VolumeWrite::kNone;
     });
-  } else if (!record.has_data_loss() &&
-             is_divergent(get_log_position(status), record.rollbacks())) {
+  } else if (const proto::Rollback* rollback =
+                 find_discarding_rollback(get_log_position(status), record.rollbacks());
+             rollback != nullptr && rollback->epoch() > record.data_loss().epoch()) {
     count_probe("config.discarded_writes_found");
     proto::DataLoss loss = make_data_loss(chains, proto::DataLoss::DIVERGENT_REPLICA, server);
     loss.set_may_lack_last_writes(true);
     chains.change_volume(volume, VolumeWrite::kForMembers, [&](proto::VolumeRecord& entry) {
-      set_data_loss(*entry.mutable_volume(), loss);
+      set_data_loss(*entry.mutable_volume(), loss, rollback->epoch());
     });
   }
 }
@@ -257,9 +167,10 @@ void confirm_unverified_replica(ChainTable& chains, VolumeState& volume, NodeId 
       if (is_assumed_for(rollback, *find_replica(volume, server))) {
         rollback.set_last_index(std::numeric_limits<LogIndex>::max());
         rollback.clear_is_assumed();
+        set_data_loss(*record.mutable_volume(), make_confirmed_loss(chains, server),
+                      rollback.epoch());
       }
     }
-    set_data_loss(*record.mutable_volume(), make_confirmed_loss(chains, server));
   });
 }
 

@@ -9,14 +9,8 @@ namespace catena::config {
 // Returns the highest index that a replica has reported as committed in the volume's last epoch.
 LogIndex get_known_commit_index(const VolumeState& volume);
 
-// Returns why the reports of the running change do not suffice, and what the operator can do.
-Blocker describe_missing_witness(const VolumeState& volume);
-// Returns the same without a change, if the reachable members have all restarted and another is
-// missing.
-std::optional<Blocker> predict_missing_witness(const ChainTable& chains, const VolumeState& volume);
-
-// Returns what the operator must know if the running change, which has chosen its log, rests on a
-// confirmation.
+// Returns what the operator must know if the running change, which has chosen its log, rests on
+// an accepted loss.
 std::optional<proto::DataLoss> find_possible_data_loss(const ChainTable& chains,
                                                        const VolumeState& volume);
 proto::DataLoss make_data_loss(const ChainTable& chains, proto::DataLoss::Cause cause,

@@ -6,8 +6,8 @@
 #include "base/probe.h"
 #include "config/chains/chain_change.h"
 #include "config/chains/chain_planner.h"
-#include "config/chains/rollback_policy.h"
 #include "config/chains/stall_reports.h"
+#include "config/chains/witness_wait.h"
 
 namespace catena::config {
 namespace {

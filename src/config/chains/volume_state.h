@@ -27,6 +27,9 @@ struct ReplicaState {
   NodeId server = NodeId::kNone;
   bool is_full = false;
   bool has_damage = false;
+  bool has_dropped_records = false;
+  proto::Freshness freshness = proto::FRESHNESS_UNKNOWN;
+  LogIndex last_index = 0;
   Epoch prepared_epoch = 0;  // 0 if the replica does not exist.
   Epoch sealed_epoch = 0;
   Epoch active_epoch = 0;
@@ -93,6 +96,7 @@ struct VolumeState {
   Backoff retry_backoff{50ms, 2s};
   std::vector<AvoidedServer> avoided_servers;  // They made a change or the chain fail.
   NodeId confirmed_witness = NodeId::kNone;    // For the last active epoch.
+  Confirmation confirmation = Confirmation::kNone;
   TimePoint status_request_time = kDistantPast;
   std::weak_ptr<StatusesByServer> status_collector;  // Gets every status while a salvage runs.
 

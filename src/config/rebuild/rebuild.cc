@@ -292,6 +292,16 @@ void Rebuild::write_servers() {
     catalog_.change_server(id,
                            [](proto::ServerRecord& record) { record.clear_missed_volume_id(); });
   }
+  if (!is_store_current_) {
+    catalog_.erase_stamps();  // Outdated ones would vouch for old disks.
+    // A removed server would otherwise count among the missing ones of every later rebuild.
+    for (const auto& [id, server] : catalog_.get_servers()) {
+      if (server.record.mode() == proto::ServerRecord::REMOVED) {
+        catalog_.change_server(
+            id, [](proto::ServerRecord& record) { record.clear_is_missed_by_rebuild(); });
+      }
+    }
+  }
   catalog_.write_rebuilt_servers();
 }
 

@@ -16,6 +16,8 @@ constexpr auto kSeverityNames = std::to_array<const char*>({"critical", "warning
 constexpr auto kLossWarnings = std::to_array<std::pair<std::string_view, std::string_view>>({
     {"catena volume confirm",
      "`catena volume confirm` loses the later writes if that server's disk is an old copy"},
+    {"--accept-loss",
+     "`--accept-loss` can make blocks read as older data, and stops running guests"},
     {"catena volume salvage", "`catena volume salvage` gives up the writes that it cannot reach"},
     {"catena volume delete", "`catena volume delete` destroys the volume's data"},
     {"catena config rebuild",

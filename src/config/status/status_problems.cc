@@ -141,8 +141,8 @@ std::optional<Problem> find_outage(const ZoneView& zone, const VolumeState& volu
     problem.action =
         "If that command was never used on this volume, confirm the replica. Otherwise the "
         "discarded writes would replace later ones";
-    problem.command =
-        fmt::format("catena volume confirm {} {}", volume.record.volume().spec().name(), server);
+    problem.command = fmt::format("catena volume confirm {} {} --accept-loss",
+                                  volume.record.volume().spec().name(), server);
   } else {
     problem.reason = "no full copy is reachable" + conditions;
     problem.action = "Put an old disk back or readmit a removed server. Otherwise see what remains";

@@ -42,7 +42,7 @@ def save_head_image(cluster):
 
 
 def try_confirm(cluster, server):
-    return cluster.try_command("volume", "confirm", "v", server)
+    return cluster.try_command("volume", "confirm", "v", server, "--accept-loss")
 
 
 def resume_from_image(cluster, chain):

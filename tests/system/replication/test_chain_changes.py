@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import MIB, wait_until
+from metadata_support import wait_for_stamps
 from test_nbd_failures import Writer
 
 pytestmark = pytest.mark.host_environment
@@ -174,6 +175,7 @@ def test_server_on_an_empty_disk_is_no_witness(cluster):
     cluster.create_volume("disk")
     data = write_data(cluster)
     chain = cluster.get_chain("disk")
+    wait_for_stamps(cluster)
     cluster.kill(*chain)
     shutil.rmtree(get_data_directory(cluster, chain[0]))
     cluster.start(*chain[:2])

@@ -1,4 +1,4 @@
-"""Members that return on old disk images roll a volume back only after a confirmation."""
+"""Members that return on old disk images roll a volume back only after --accept-loss."""
 import contextlib
 import os
 import shutil
@@ -8,8 +8,8 @@ import time
 
 import pytest
 
-from harness import CONFIG_NODES, HELD_REQUEST_TIMEOUT, require_condition, wait_until
-from metadata_support import require_status
+from harness import CONFIG_NODES, HEAL_TIMEOUT, HELD_REQUEST_TIMEOUT, require_condition, wait_until
+from metadata_support import require_status, wait_for_stamps
 
 BLOCK_COUNT = 16
 
@@ -27,7 +27,7 @@ def read_first_character(cluster):
     return character
 
 
-def write_two_versions(cluster, has_config_outage=False):
+def write_two_versions(cluster):
     """Writes "A", saves an image of each member's store, and writes "B". Returns the chain."""
     cluster.run_command("volume", "create", "v", "--size", "4M")
     chain = cluster.get_chain("v")
@@ -36,11 +36,9 @@ def write_two_versions(cluster, has_config_outage=False):
     time.sleep(1.5)  # An idle store confirms its last log group.
     for server in chain:
         copy_store(cluster.get_store_path(server), cluster.directory / f"old-{server}")
-    if has_config_outage:
-        cluster.kill(*CONFIG_NODES)
     client.write_blocks("B", 0, BLOCK_COUNT)
     client.close_connection()
-    time.sleep(1.5)
+    wait_for_stamps(cluster)
     return chain
 
 
@@ -86,35 +84,63 @@ def test_two_old_disks_do_not_discard_the_current_replica(cluster, third_member,
         describe_outcome(cluster, chain))
 
 
-@pytest.mark.parametrize("case", ["old_disks", "config_outage", "control"])
-@pytest.mark.open_bug("config_outage")
-def test_two_old_disks_beside_a_blank_one_are_not_accepted_automatically(cluster, case):
-    """The whole zone loses power, so no process remembers the later writes."""
-    *old_members, blank_member = chain = write_two_versions(cluster, case == "config_outage")
-    if case != "config_outage":
-        time.sleep(5)  # The leader records the commit index.
-        cluster.kill(*CONFIG_NODES)
-    cluster.kill(*chain, "gateway-1", "gateway-2")
-    for server in old_members if case != "control" else []:
+def lose_power(cluster, chain, old_members):
+    """Restores the images of `old_members`. Afterwards no process remembers the later writes."""
+    cluster.kill(*CONFIG_NODES, *chain, "gateway-1", "gateway-2")
+    for server in old_members:
         restore_old_image(cluster, server)
+    cluster.start(*CONFIG_NODES, "gateway-1", "gateway-2")
+
+
+def wait_for_advice(cluster, text):
+    assert wait_until(lambda: text in cluster.run_process("volume", "explain", "v").stdout,
+                      HEAL_TIMEOUT), cluster.explain_volume("v")
+
+
+@pytest.mark.parametrize("case", ["old_disks", "control"])
+def test_two_old_disks_beside_a_blank_one_are_not_accepted_automatically(cluster, case):
+    *old_members, blank_member = chain = write_two_versions(cluster)
+    lose_power(cluster, chain, old_members if case != "control" else [])
     shutil.rmtree(cluster.get_store_path(blank_member).parent)
-    cluster.start(*CONFIG_NODES, *chain, "gateway-1", "gateway-2")
+    cluster.start(*chain)
     cluster.wait_for_health(30 if case == "control" else 10)
     assert read_first_character(cluster) == ("B" if case == "control" else None)
     if case != "control":
         assert "volume confirm" in cluster.explain_volume("v")
 
 
-@pytest.mark.open_bug
-def test_three_old_disks_are_not_accepted_automatically(cluster):
-    """Only a gateway knew of the later writes, and it has restarted."""
-    chain = write_two_versions(cluster, has_config_outage=True)
-    cluster.kill(*chain, "gateway-1", "gateway-2")
-    for server in chain:
-        restore_old_image(cluster, server)
-    cluster.start(*CONFIG_NODES, *chain, "gateway-1", "gateway-2")
-    require_status(cluster, bool, "a leader answers")
-    assert not wait_until(lambda: read_first_character(cluster) == "A", 60)
+def test_three_old_disks_wait_for_an_original_one(cluster):
+    chain = write_two_versions(cluster)
+    copy_store(cluster.get_store_path(chain[0]), cluster.directory / "original")
+    lose_power(cluster, chain, chain)
+    cluster.start(*chain)
+    wait_for_advice(cluster, "old copies")
+    assert read_first_character(cluster) is None
+    assert "--accept-loss" in cluster.run_process("volume", "confirm", "v", chain[0]).stderr
+
+    cluster.kill(chain[0])
+    copy_store(cluster.directory / "original", cluster.get_store_path(chain[0]))
+    cluster.start(chain[0])
+    assert cluster.wait_for_health(), cluster.explain_volume("v")
+    assert read_first_character(cluster) == "B"
+    assert cluster.run_json("volume", "show", "v")["data_loss"] == ""
+
+
+@pytest.mark.parametrize("are_disks_old", [True, False], ids=["old_disks", "control"])
+def test_removal_of_the_missing_member_needs_fresh_disks_or_an_accepted_loss(start_cluster,
+                                                                             are_disks_old):
+    cluster = start_cluster(server_count=4)
+    *witnesses, missing_member = chain = write_two_versions(cluster)
+    lose_power(cluster, chain, witnesses if are_disks_old else [])
+    cluster.start(*witnesses)
+    wait_for_advice(cluster, "old copies" if are_disks_old else f"server remove {missing_member}")
+    require_status(cluster, lambda status: status["servers"]["up"] == 3, "the witnesses are up")
+    assert cluster.try_command("server", "remove", missing_member) != are_disks_old
+    if are_disks_old:
+        cluster.run_command("server", "remove", missing_member, "--accept-loss")
+    assert cluster.wait_for_health(), cluster.explain_volume("v")
+    assert read_first_character(cluster) == ("A" if are_disks_old else "B")
+    assert bool(cluster.run_json("volume", "show", "v")["data_loss"]) == are_disks_old
 
 
 @pytest.mark.parametrize("old_disk_count", [2, 3])

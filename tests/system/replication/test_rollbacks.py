@@ -7,6 +7,7 @@ import nbd
 import pytest
 
 from cluster import MIB, run_program, wait_until
+from metadata_support import wait_for_stamps
 from test_chain_changes import (read_data, restore_data_directories, save_data_directories,
                                 start_read, write_data)
 from test_tenant_access import METHODS, TlsClient
@@ -33,18 +34,6 @@ def wait_until_accepted(cluster, *arguments):
 def remove_servers(cluster, servers):
     for server in servers:
         wait_until_accepted(cluster, "server", "remove", server, "--force")
-
-
-def confirm_lone_witness(cluster, server):
-    """Requires that the volume waits for the confirmation."""
-    with start_read(cluster) as read:
-        try:
-            wait_until(lambda: "original disk" in cluster.run("volume", "explain", "disk").stdout,
-                       "no member is awaited any more")
-            assert read.poll() is None
-        finally:
-            cluster.run("volume", "confirm", "disk", server)
-    assert read.returncode == 0
 
 
 def readmit_servers(cluster, servers):
@@ -81,6 +70,7 @@ def restart_head_on_old_disk(cluster, work_directory):
     cluster.resume(chain[0])
     write_blocks(cluster, bytearray(content), 200, 50)
     cluster.wait_until_healthy()
+    wait_for_stamps(cluster)
     cluster.kill(*chain)
     restore_data_directories(cluster, chain[:1], work_directory)
     cluster.start(chain[0])
@@ -90,7 +80,7 @@ def restart_head_on_old_disk(cluster, work_directory):
 @pytest.mark.parametrize("write_count", [20, 80])
 def test_writes_discarded_by_a_confirm_never_return(cluster, work_directory, write_count):
     chain, content = restart_head_on_old_disk(cluster, work_directory)
-    wait_until_accepted(cluster, "volume", "confirm", "disk", chain[0])
+    wait_until_accepted(cluster, "volume", "confirm", "disk", chain[0], "--accept-loss")
     write_blocks(cluster, content, 0, write_count)
     assert chain[0] in cluster.run_json("volume", "show", "disk")["data_loss"]
     cluster.start(*chain[1:])
@@ -99,8 +89,16 @@ def test_writes_discarded_by_a_confirm_never_return(cluster, work_directory, wri
 
 def test_writes_discarded_by_a_removal_never_return(cluster, work_directory):
     chain, content = restart_head_on_old_disk(cluster, work_directory)
-    remove_servers(cluster, chain[1:])
-    confirm_lone_witness(cluster, chain[0])
+    remove_servers(cluster, chain[1:2])
+    with start_read(cluster) as read:
+        try:
+            wait_until(lambda: "--accept-loss" in cluster.run("volume", "explain", "disk").stdout,
+                       "the old disk is known")
+            assert "--accept-loss" in cluster.run_failing("server", "remove", chain[2], "--force")
+            assert read.poll() is None
+        finally:
+            cluster.run("server", "remove", chain[2], "--force", "--accept-loss")
+    assert read.returncode == 0
     write_blocks(cluster, content, 0, 80)
     assert "Data loss:" in cluster.run("volume", "show", "disk").stdout
     readmit_servers(cluster, chain[1:])

@@ -44,9 +44,10 @@ def discard_writes(cluster):
     copy_store(old_store_path, cluster.get_store_path(head))
     cluster.start(head)
     time.sleep(3)  # The config service detects the loss of the two other members.
-    require_condition(wait_until(lambda: cluster.try_command("volume", "confirm", "v", head),
-                                 HEAL_TIMEOUT, 1),
-                      f"`volume confirm` was refused: {cluster.explain_volume('v')}")
+    options = ["--accept-loss"] if cluster.binary == CATENA_BINARY else []
+    require_condition(
+        wait_until(lambda: cluster.try_command("volume", "confirm", "v", head, *options),
+                   HEAL_TIMEOUT, 1), f"`volume confirm` was refused: {cluster.explain_volume('v')}")
     client = cluster.connect_client("v", "gateway-2")  # The first one saw the discarded writes.
     client.write_blocks("C", 0, 80)
     client.close_connection()

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "config/chains/chain_table.h"
+
+// Why a volume waits for witnesses, and which command ends that wait without a loss. These answers
+// only advise the operator. The chain change decides from its seal reports (change/reconcile.h).
+
+namespace catena::config {
+
+// The members of the last active epoch, as their latest statuses show them.
+struct WitnessSurvey {
+  std::vector<NodeId> witnesses;
+  std::vector<NodeId> missing;  // Servers that may know more, and have not been given up.
+  bool is_proven = false;       // A witness runs or is fresh, and no later chain can exist.
+  bool is_stale = false;        // Every witness is.
+};
+
+// Counts `removed_server` as removed.
+WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volume,
+                               NodeId removed_server = NodeId::kNone);
+
+// Returns the volumes that would have only unproven witnesses, and no server to wait for, after the
+// removal of `server`.
+std::vector<VolumeId> list_unproven_volumes(const ChainTable& chains, const ServerState& server);
+
+// Returns why the reports of the running change do not suffice, and what the operator can do.
+Blocker describe_missing_witness(const ChainTable& chains, const VolumeState& volume);
+// Returns the same without a change, if the reachable members have all restarted and do not
+// suffice.
+std::optional<Blocker> predict_missing_witness(const ChainTable& chains, const VolumeState& volume);
+
+}  // namespace catena::config

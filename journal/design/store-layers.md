@@ -55,6 +55,15 @@ layer. A list of maps for each block would cure that for several times the memor
 | The oldest of 100 | 1,994 | 875 | 26 |
 | The other 99 at once | 197,041 | 6,026 | 1,343 |
 
+A write during a merge must erase its block from every upper map, and each hole costs a page read and a page write. That was
+100 holes for each write after all snapshots were deleted at once. Writing into the highest map instead needs none, but an
+overwrite would then free nothing in a full store. So a write skips the maps above its block's bound, and lowers that bound:
+
+| Holes for each of the first 2,000 writes | Before | Uniform writes | 90% to 200 blocks |
+|---|---|---|---|
+| 200 writes in each layer | 100 | 5.1 | 10.0 |
+| 2,000 writes in each layer | 100 | 37.6 | 10.4 |
+
 A merge runs one step of about one page in each iteration of the loop, and only while at most 1,024 of its entries wait for their
 pages. It has no other pacing, and its effect on guests' latency is not measured.
 

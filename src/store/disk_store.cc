@@ -199,9 +199,6 @@ void DiskStore::mark_unverified_blocks_lost() {
 
 void DiskStore::start_layer_tasks() {
   for (const auto& [volume, replica] : state_->replicas.get_replicas()) {
-    // Recovery has read no page, so any map may have any block.
-    replica->layers->get_index().raise_bounds({0, kMaxVolumeBlockCount},
-                                              replica->layers->get_maps().back()->first_version);
     index_builder_.add_replica(replica->layers);
     merger_.add_replica(replica->layers);
   }

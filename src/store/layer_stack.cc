@@ -111,12 +111,20 @@ void LayerStack::put_in_layer(const Layer& layer, const MapEntry& entry) {
   layer.maps.size() == 1 ? put_in_map(*layer.maps.front(), entry) : put_in_maps(layer.maps, entry);
 }
 
+// Each hole costs a page read and a page write, so a data block gets only those that the index
+// needs.
 void LayerStack::put_in_maps(MapSpan maps, const MapEntry& entry) {
-  put_in_map(*maps.front(), entry);
+  const LogIndex bound = entry.is_data() ? index_.get_bound(entry.get_begin()) : kLiveView;
   for (const auto& upper : maps.subspan(1)) {
-    count_probe("store.upper_entry_erased");
-    updater_.put(*upper, MapEntry::for_range(entry.get_range(), 0, EntryKind::kHole));
+    if (upper->first_version <= bound) {
+      count_probe("store.upper_entry_erased");
+      updater_.put(*upper, MapEntry::for_range(entry.get_range(), 0, EntryKind::kHole));
+    }
   }
+  if (maps.front()->first_version < bound && bound <= maps.back()->first_version) {
+    index_.lower_bounds(entry.get_range(), bound, maps.front()->first_version);
+  }
+  put_in_map(*maps.front(), entry);
 }
 
 void LayerStack::put_in_map(BlockMap& map, const MapEntry& entry) {

@@ -1,6 +1,8 @@
 // Scripted cases and costs of layers. layer_crash_test.cc has the random ones.
 
+#include <map>
 #include <random>
+#include <set>
 
 #include "store/testing/test_store.h"
 
@@ -289,6 +291,111 @@ TEST_F(LayerTest, MergeWaitsForARepairThatNeedsNoFreeSpace) {
   expect_clean(10);
 }
 
+// Full-sized pages, and more entries in each layer than one lookup or one step of a merge takes.
+class LargeLayerTest : public LayerTest {
+ protected:
+  static constexpr std::uint64_t kBlockCount = 6000;
+  static constexpr VolumeId kCopy = 2;
+  using Versions = std::vector<LogIndex>;  // Of each block, and 0 without data.
+
+  LargeLayerTest() : LayerTest(make_geometry(20 * kBlockCount), {.map_cache_pages = 20}) {
+    store->mark_complete(kVolume);
+    for (int count = 0; count < 12; ++count) {
+      change_random_blocks(1500);
+      const LogIndex snapshot = create_snapshot();
+      views_[snapshot] = views_[kLiveView];
+    }
+  }
+
+  void change_random_blocks(int count) {
+    for (; count != 0; --count) {
+      const std::uint64_t block = random_() % kBlockCount;
+      const bool has_data = random_() % 3 != 0;
+      const LogIndex index = append(kVolume, {block, block + 1}, has_data);
+      store->commit(kVolume, index, {});
+      views_[kLiveView][block] = has_data ? index : LogIndex{0};
+    }
+    sync();
+  }
+
+  void delete_random_snapshots(int count) {
+    for (; count != 0; --count) {
+      const LogIndex snapshot =
+          layout_.snapshot_indexes[random_() % layout_.snapshot_indexes.size()];
+      views_.erase(snapshot);
+      delete_snapshot(snapshot);
+    }
+  }
+
+  void verify_views(VolumeId volume) {
+    for (const auto& [view_index, expected] : views_) {
+      Versions versions(kBlockCount);
+      for (std::uint64_t block = 0; block < kBlockCount; block += 60) {
+        Buffer data = read(volume, {block, block + 60}, view_index)->blocks.data;
+        for (std::uint64_t offset = 0; !data.empty(); ++offset) {
+          versions[block + offset] =
+              data.take_prefix(kBlockSize).take_value<std::array<LogIndex, 2>>()->back();
+        }
+      }
+      ASSERT_TRUE(versions == expected) << "view_index=" << view_index;
+      for (Interval range{0, kBlockCount}; range.begin < range.end;) {
+        const AllocatedBlocks result = find_allocated(volume, range, 300, view_index).value();
+        for (; range.begin < result.next_block; ++range.begin) {
+          ASSERT_EQ(result.blocks.contains(range.begin), expected[range.begin] != 0);
+        }
+      }
+    }
+  }
+
+  // Returns the number of distinct data blocks in all views.
+  [[nodiscard]] std::uint64_t count_visible_blocks() const {
+    std::set<LogIndex> versions{0};
+    for (const auto& [view_index, view] : views_) {
+      versions.insert(view.begin(), view.end());
+    }
+    return versions.size() - 1;
+  }
+
+  std::mt19937_64 random_{1};
+  std::map<LogIndex, Versions> views_{{kLiveView, Versions(kBlockCount)}};
+};
+
+TEST_F(LargeLayerTest, MergeUnderWritesSurvivesPowerLosses) {
+  delete_random_snapshots(10);
+  int loss_count = 0;
+  for (; std::ranges::any_of(store->get_layer_usage(kVolume), &LayerUsage::is_merging);
+       ++loss_count) {
+    change_random_blocks(50);
+    world.run_for(1us * (random_() % 2000));
+    lose_power();
+    ASSERT_TRUE(open());
+  }
+  EXPECT_GT(loss_count, 2);
+  verify_views(kVolume);
+  expect_clean(count_visible_blocks());
+}
+
+TEST_F(LargeLayerTest, CopyFromAnOlderLayoutEqualsTheMergedSource) {
+  LayerLayout copy_layout{.index = layout_.index + 1,
+                          .snapshot_indexes = {layout_.snapshot_indexes[7]}};
+  store->set_metadata(kCopy, "");
+  store->commit_layout(kCopy, copy_layout.index, {}, copy_layout, "");
+  std::swap(layout_, copy_layout);
+  for (const LogIndex view_index : layout_.list_views()) {
+    for (ScanRequest request = make_scan(view_index); request.range.begin < request.range.end;) {
+      ScanResult result = scan(kVolume, request).value();
+      ASSERT_TRUE(install(kCopy, result.batch, kMaxTransferBlockCount));
+      request.range.begin = result.next_block;
+    }
+  }
+  std::erase_if(views_, [this](const auto& view) { return !layout_.has_view(view.first); });
+  verify_views(kCopy);
+  change_layout([](LogIndex) {});
+  expect_clean(2 * count_visible_blocks());
+  const StoreReport report = check().value();
+  EXPECT_EQ(report.replicas.at(0).digest, report.replicas.at(1).digest);
+}
+
 // The page cache is far smaller than the maps, so nearly every lookup reads its page.
 class LayerCostTest : public LayerTest {
  protected:
@@ -336,6 +443,18 @@ TEST_F(LayerCostTest, ReadThrough100LayersNeedsOnePageAlsoAfterARestartAMergeAnd
   revert_to_snapshot(layout_.snapshot_indexes[60]);
   wait_until_idle();
   expect_one_page_per_read();
+}
+
+TEST_F(LayerCostTest, BlockIsErasedFromTheUpperMapsOfAMergeOnlyOnce) {
+  write({0, 1});
+  change_layout([this](LogIndex) { layout_.snapshot_indexes.clear(); });
+  const std::uint64_t previous_count = get_probe_counts()["store.upper_entry_erased"];
+  for (int count = 0; count < 10; ++count) {
+    store->commit(kVolume, append(kVolume, {0, 1}, true), {});
+    store->commit(kVolume, append(kVolume, {kBlockCount, kBlockCount + 1}, true), {});
+  }
+  EXPECT_EQ(get_probe_counts()["store.upper_entry_erased"] - previous_count, 100);
+  expect_clean(kBlockCount + 1);
 }
 
 TEST_F(LayerCostTest, ListOfChangesReadsOnlyThePagesOfItsLayers) {

@@ -189,7 +189,9 @@ bool ReplicaIndex::replay_map_entries(StoredReplica& replica, LogEntry& entry,
     case EntryType::kMapPut: {
       BlockMap* map = layers.find_map(version);
       if (map == nullptr) {
+        // Only a checkpoint creates a map in this way. Its pages may have any block.
         map = &layers.add_map(version);
+        layers.get_index().raise_bounds({0, kMaxVolumeBlockCount}, version);
         update_slot_count(replica);
       }
       for (const MapEntry& map_entry : *entries) {

@@ -64,3 +64,7 @@ The Spin model has no block content. In its terms, a member with an unverified r
 `sim/cluster/log_tail_test.cc` flips a bit in the header, the payload or the data of exactly the last group, on each subset of three
 members (21 combinations), and starts the intact ones a minute after the others. It also converts the last record to format 1 and
 tears it on each member. `src/store/recovery_test.cc` has the cases of one store.
+
+Checked once with real processes: 0.1.0 was killed while only its head had a new superblock, whose block was then replaced by that of
+another file system. 0.2.1 returned the foreign block in 3 of 3 runs, and this version the previous content. A superblock that was
+acknowledged just before the kill survived without an operator.

@@ -285,6 +285,8 @@ class LayerRun {
 
   bool install_batch(const Replica& replica, const BlockBatch& batch) {
     if (batch.blocks.get_block_count() > count_free_blocks(replica)) {
+      replica.harness->world.run_for(
+          1ms);  // Each store has its own clock, and frees in the background.
       return false;
     }
     const Status status = replica.harness->install(replica.volume, batch, kMaxTransferBlockCount);

@@ -38,11 +38,18 @@ ext4 superblocks share one CRC32C, so X could be that of another tenant.
 | Option | Verdict |
 |---|---|
 | Drop the unconfirmed groups of format 1, or mark their blocks as lost | After a power loss of the whole chain they are unconfirmed on every member, so acknowledged writes would be lost |
-| Treat a record with the CRC32C of an ext4 superblock as damaged | The first plan, with two faults. The superblock is the last thing that an unmount writes, so it is the likeliest record to be unconfirmed on all members at once; the volume would wait, and `volume confirm` would lose that write. And the list of constants has no end: a backup superblock is at another offset, PostgreSQL's control file ends with its CRC32C too, and an ext4 extent block has one constant for each inode. Any block is self-checksummed under some seed, so no test of the content finds them all |
-| Compare the members' data | Chosen. An earlier version of this entry rejected it because the torn record may be the only copy. But then it was not acknowledged, and may be dropped |
+| Treat a record with the CRC32C of an ext4 superblock as damaged | The first plan, with two faults. The superblock is the last thing that an unmount writes, so it is the likeliest record to be unconfirmed on all members at once; the volume would wait, and `volume confirm` would lose that write. And there are more constants: a backup superblock is at another offset, PostgreSQL's control file ends with its CRC32C too, and an ext4 extent block has one for each inode |
+| Compare the members' data for every uncommitted record of format 1 | Built first, since it needs no knowledge of the content. But after any crash the head has records that nobody else has, so a chain of two always waited for an operator. I had judged that case rare; the stopped cluster of 0.1.0 in the upgrade test has one |
+| The same, but drop such records without waiting | Loses an acknowledged write if the other member is on an old or damaged disk |
+| Compare the members' data, only for records with a self-checksummed block | Chosen. An earlier version of this entry rejected a comparison because the torn record may be the only copy. But then it was not acknowledged, and may be dropped |
 
-A restarted member reports a digest of the data of each uncommitted record of format 1. The rule needs no constant and no new
-durable state, because the record keeps its entry type until it is committed or replaced.
+A stale block passes only if it has the CRC32C of the new one, so it is self-checksummed too, and recovery can test what it finds.
+`has_embedded_crc32c` needs no list of constants: it looks for a CRC32C that follows the bytes it covers, from the start of any sector.
+A seeded CRC cannot be verified, so ext4's extent and multi-mount blocks count by their magic. Its inodes, directories and journal,
+and the metadata of XFS and Btrfs, do not store the CRC directly after the covered bytes, so their CRC32C varies.
+
+A restarted member reports a digest of the data of each such record. That needs no new durable state, because the record keeps its
+entry type until it is committed or replaced.
 
 | The record | Result |
 |---|---|
@@ -53,9 +60,10 @@ durable state, because the record keeps its entry type until it is committed or 
 A block that an unconfirmed group of format 1 installed for a backfill becomes a lost entry, in the same group that confirms the
 log. The source of the copy still has it, and a repair restores it.
 
-**What remains.** Two members would have to tear the same record and hold the same stale block at its locations. A block that an
+**What remains.** Two members could tear the same record and hold the same stale block, or the block could have a seeded CRC of
+another format, which collides only with blocks of the same seed. A block that an
 earlier release has already accepted after such a power loss is ordinary data by now; the changelog says so. If both other members
-return on old disks, an acknowledged record of format 1 that the third had not committed is dropped, like a damaged one.
+return on old disks, such a record that was acknowledged, and that the third had not committed, is dropped, like a damaged one.
 
 The Spin model has no block content. In its terms, a member with an unverified record is one whose restart has shortened its log.
 

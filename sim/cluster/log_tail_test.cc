@@ -2,9 +2,11 @@
 // blocks of disk format 1. See journal/design/ambiguous-log-tail.md.
 
 #include "base/copy_bytes.h"
+#include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
 #include "store/check.h"
 #include "store/log_format.h"
+#include "store/testing/test_store.h"
 
 namespace catena::sim {
 namespace {
@@ -101,8 +103,9 @@ class LogTailTest : public ScenarioTest {
 
   // Replaces the block of the last record as a power loss does that keeps only the log group.
   void tear_last_block(std::size_t member) {
-    const std::vector stale_block(kBlockSize, static_cast<std::byte>(0xA0 + member));
-    get_member(member).image.write(get_last_group(member).get_data_offset(), stale_block);
+    const Buffer stale_block = make_self_checksummed_block('s');
+    get_member(member).image.write(get_last_group(member).get_data_offset(),
+                                   stale_block.get_bytes());
   }
 
   std::vector<NodeId> chain_;
@@ -239,6 +242,40 @@ TEST_F(LogTailTest, AcknowledgedRecordOfFormat1SurvivesWithoutAnOperator) {
   for (std::size_t member = 0; member < chain_.size(); ++member) {
     get_last_group(member).convert_to_format_1();
   }
+  start_other_roles();
+  start_servers();
+  check_healing();
+}
+
+// The guest cannot write such a block, so the test compares the logs and reads nothing.
+TEST_F(LogTailTest, SelfChecksummedRecordThatEveryMemberHasSurvivesWithoutAnOperator) {
+  complete_write(kFirstBlock);
+  lose_power();
+  const LogIndex index = get_last_group(0).get_record_index();
+  for (std::size_t member = 0; member < chain_.size(); ++member) {
+    tear_last_block(member);
+    get_last_group(member).convert_to_format_1();
+  }
+  start_other_roles();
+  start_servers();
+  LogIndex last_index = 0;
+  wait_for_message([&](const Message& message) {
+    if (message.type == MessageType::kServerCommands) {
+      const auto commands = parse_body<proto::ServerCommands>(message);
+      last_index = commands.prepares().empty() ? 0 : commands.prepares(0).last_index();
+    }
+    return last_index != 0;
+  });
+  EXPECT_EQ(last_index, index);
+}
+
+TEST_F(LogTailTest, OrdinaryRecordOfFormat1ThatOneOfTwoMembersHasNeedsNoOperator) {
+  cluster_->stop_node(chain_[1], StopMode::kPowerLoss);
+  get_guest().write(kFirstBlock);
+  world_.run_for(20ms);
+  lose_power();
+  get_last_group(0).convert_to_format_1();
+  cluster_->erase_disk(chain_[2]);
   start_other_roles();
   start_servers();
   check_healing();

@@ -67,7 +67,7 @@ std::optional<ReplicaLog> ReplicaLog::load(Store& store, RecoveredReplica recove
     log.uncommitted_blocks_ += record.blocks.get_block_count();
     log.records_.push_back(std::move(record));
   }
-  log.last_unverified_index_ = recovered.last_crc32c_index;
+  log.unverified_indexes_ = std::move(recovered.unverified_indexes);
   if (recovered.dropped_last_index != 0) {
     spdlog::warn("volume={} has a damaged record at index={}; its log had last_index={}",
                  log.volume_, log.get_last_index() + 1, recovered.dropped_last_index);
@@ -125,13 +125,13 @@ void ReplicaLog::discard_uncommitted(LogIndex first_index) {
   for (; first_index <= get_last_index(); records_.pop_back()) {
     uncommitted_blocks_ -= records_.back().blocks.get_block_count();
   }
-  last_unverified_index_ = std::min(last_unverified_index_, get_last_index());
+  unverified_indexes_.remove({first_index, kVersionRange.end});
 }
 
 ReplicaLog::RecordDigests ReplicaLog::list_unverified_records() const {
   RecordDigests digests;
   for (const Record& record : records_) {
-    if (record.index <= last_unverified_index_ && !record.blocks.data.empty()) {
+    if (unverified_indexes_.contains(record.index)) {
       digests[record.index] = compute_crc32c(record.blocks.checksums.get_bytes());
     }
   }
@@ -175,7 +175,7 @@ void ReplicaLog::skip_to(LogIndex index, const OwnerTable& table) {
 void ReplicaLog::set_prepared_epoch(Epoch epoch, Epoch previous_epoch) {
   metadata_.set_prepared_epoch(epoch);
   metadata_.clear_dropped_last_index();
-  last_unverified_index_ = 0;
+  unverified_indexes_ = {};
   set_previous_epoch(previous_epoch);
 }
 

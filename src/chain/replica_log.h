@@ -142,7 +142,7 @@ class ReplicaLog {
   OwnerTable owner_table_;
   std::deque<Record> records_;
   std::uint64_t uncommitted_blocks_ = 0;
-  LogIndex last_unverified_index_ = 0;
+  IntervalSet unverified_indexes_;
   bool has_damaged_records_ = false;  // In the store, after `records_`.
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "store/disk_store.h"
+#include "store/embedded_crc.h"
 #include "store/recovery.h"
 
 namespace catena {
@@ -33,6 +34,22 @@ void wait_until_started(EventLoop& loop, std::unique_ptr<DiskStore> store, TimeP
   });
 }
 
+// `records` is a prefix of `stored_records`, with the data.
+IntervalSet find_unverified_records(const std::vector<Record>& records,
+                                    const std::list<StoredRecord>& stored_records) {
+  IntervalSet indexes;
+  auto stored = stored_records.begin();
+  for (const Record& record : records) {
+    const bool has_crc32c = (stored++)->checksum_type == ChecksumType::kCrc32c;
+    for (std::size_t index = 0; has_crc32c && index < record.blocks.get_block_count(); ++index) {
+      if (has_embedded_crc32c(record.blocks.get_block(index))) {
+        indexes.add({record.index, record.index + 1});
+      }
+    }
+  }
+  return indexes;
+}
+
 // Reads the data of the uncommitted records, and then starts the store.
 class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
  public:
@@ -60,9 +77,6 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
     std::vector<Record>& records = replicas_[replica_index].uncommitted_records;
     const std::size_t record_index = records.size();
     records.push_back({header.index, header.first_block, header.block_count, header.tag, {}});
-    if (stored.checksum_type == ChecksumType::kCrc32c) {
-      replicas_[replica_index].last_crc32c_index = header.index;
-    }
     if (stored.blocks.empty()) {
       return;
     }
@@ -86,6 +100,8 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
     if (--pending_count_ == 0) {
       for (RecoveredReplica& replica : replicas_) {
         const auto& stored_records = state_->replicas.find(replica.volume)->uncommitted_records;
+        replica.unverified_indexes =
+            find_unverified_records(replica.uncommitted_records, stored_records);
         if (replica.uncommitted_records.size() != stored_records.size()) {
           count_probe("store.record_damaged");
           replica.dropped_last_index = stored_records.back().header.index;

@@ -230,7 +230,7 @@ TEST_F(TornFormat1BlockTest, RecordIsReportedAsUnverifiedAtEveryStart) {
   write_group(entries);
   for (int count = 0; count < 2; ++count) {
     ASSERT_TRUE(open());
-    EXPECT_EQ(store->take_recovered_replicas().at(0).last_crc32c_index, 1);
+    EXPECT_EQ(store->take_recovered_replicas().at(0).unverified_indexes, (IntervalSet{{1, 2}}));
     force_checkpoint();
     lose_power();
   }

@@ -43,9 +43,10 @@ struct RecoveredReplica {
   // If a record is damaged, the index of the last stored record; otherwise 0. The store keeps the
   // records from the damaged one on. The caller discards them before it appends or commits there.
   LogIndex dropped_last_index = 0;
-  // The index of the last record of disk format 1, or 0. All blocks that embed their own CRC32C
-  // have the same one, so such a record may be torn and hold the previous content of its location.
-  LogIndex last_crc32c_index = 0;
+  // The indexes of the records of disk format 1 that have a block with an embedded CRC32C. Other
+  // such blocks have the same checksum, so the record may be torn and hold its location's old
+  // content.
+  IntervalSet unverified_indexes;
 };
 
 // The values are those on the disk and on the wire.

@@ -29,6 +29,18 @@ client whose last requests are still unread. Without it, those would be reported
 The head asks every shard of the gateway, and at first any shard that knew the volume but not the client answered that it had ended. Shards are chosen by name, and
 `volume import` renames its volume. For an hour the shard of the old name would have had the head release a live, idle owner. A shard now says so only if the whole file has no such client.
 
+## A daemon that inherits the socket
+
+A process connected, forked and exited. After a gateway restart the record named only the dead parent, so the outdated child came back as a new client and overwrote its successor.
+
+| Option | Verdict |
+|---|---|
+| Give every orphaned fork an unknown past | `qemu -daemonize` is one. |
+| Find the socket's holder in `/proc/*/fd` while it is connected | The gateway's user may not read those, and the fork can come at any time. |
+| When an interrupted client is found dead, pass its record to a surviving fork | Chosen. The stack address proves the fork where the gateway may read it, and otherwise the command name has to do. |
+
+The name can match an unrelated daemon. The fork therefore inherits no ownership, which would block a restart for as long as it runs. At worst it is taken for an older client and refused.
+
 ## Whether the file of clients is complete
 
 A process that has no record and is older than the file may have used the volume before the file was lost. But every script that starts a cluster and

@@ -49,6 +49,8 @@ class ClientStore {
   virtual void save_zone_format(Format format) = 0;
   // Takes ClientIdentity::program or ClientIdentity::process of an identified client.
   virtual bool is_process_running(const std::string& process) = 0;
+  // Returns the running processes that may be forks of the client's exited one, oldest first.
+  virtual std::vector<proto::ClientIdentity> list_forks(const proto::ClientIdentity& client) = 0;
 };
 
 }  // namespace catena

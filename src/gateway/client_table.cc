@@ -116,6 +116,11 @@ void ClientTable::restore_session(const ClientRecord& record) {
 }
 
 ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
+  for (ClientSession& session : sessions_) {
+    if (session.is_interrupted && session.record.state() == ClientRecord::ATTACHED) {
+      check_process(session);  // The new connection may be that of its fork.
+    }
+  }
   const auto own = std::ranges::find_if(
       sessions_, [&](const ClientSession& session) { return is_session_of(session, identity); });
   if (own != sessions_.end()) {
@@ -218,7 +223,26 @@ bool ClientTable::check_process(ClientSession& session) {
   }
   count_probe("gateway.client_exited");
   session.process_timer.cancel();
-  detach_session(session, ClientRecord::ENDED);
+  const bool has_fork = session.is_interrupted && pass_to_fork(session);
+  session.is_interrupted = false;
+  detach_session(session, has_fork ? ClientRecord::RELEASED : ClientRecord::ENDED);
+  watch_process(session, kProcessCheckInterval);
+  return false;
+}
+
+// A daemon that was forked after the connect has inherited the lost connection, and must not return
+// as a new client. The fork may be unrelated, so it inherits no ownership.
+bool ClientTable::pass_to_fork(ClientSession& session) {
+  ClientIdentity& identity = *session.record.mutable_identity();
+  for (const ClientIdentity& fork : context_.client_store.list_forks(identity)) {
+    if (std::ranges::none_of(
+            sessions_, [&](const ClientSession& other) { return is_session_of(other, fork); })) {
+      count_probe("gateway.client_passed_to_fork");
+      identity.MergeFrom(fork);
+      session.record.set_has_lost_connection(true);
+      return true;
+    }
+  }
   return false;
 }
 

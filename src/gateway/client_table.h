@@ -47,8 +47,9 @@ class ClientTable {
   void resume_session(ClientSession& session, const proto::ClientIdentity& identity);
   void detach_session(ClientSession& session, proto::ClientRecord::State state);
   void watch_process(ClientSession& session, Duration delay);
-  // Ends a client whose process has exited, and then returns false.
+  // Detaches a client whose process has exited, and then returns false.
   bool check_process(ClientSession& session);
+  bool pass_to_fork(ClientSession& session);
   void remove_sessions();
 
   GatewayContext& context_;

@@ -97,6 +97,19 @@ TEST_F(ClientTableTest, ShardThatKnowsTheVolumeUnderAnEarlierNameSaysNothingAbou
   EXPECT_EQ(query_owner(6), OwnerQuery::ENDED);
 }
 
+TEST_F(ClientTableTest, ForkOfAnExitedProcessReturnsAsItsClientWithoutItsOwnership) {
+  attach_as_owner().reset();
+  const std::uint64_t number = get_saved_record().client_number();
+  client_store_.exited_processes.insert(identity_.process());
+  identity_ = make_identity("daemon");
+  client_store_.forks = {identity_};
+  restart_gateway();
+  run_for(1ms);
+  reply_to(take_ownership_request(OwnershipRequest::RELEASE));
+  run_for(1s);
+  EXPECT_EQ(request_acquisition().client_number(), number);
+}
+
 TEST_F(ClientTableTest, OwnerWithAnOpenSocketIsAliveAfterItsProcessHasExited) {
   const auto attachment = attach_as_owner();
   client_store_.exited_processes.insert(identity_.process());

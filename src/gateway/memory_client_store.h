@@ -43,6 +43,9 @@ class MemoryClientStore final : public ClientStore {
   bool is_process_running(const std::string& process) override {
     return !exited_processes.contains(process);
   }
+  std::vector<proto::ClientIdentity> list_forks(const proto::ClientIdentity& /*client*/) override {
+    return forks;
+  }
 
   EventLoop* loop = nullptr;
   Duration latency{};
@@ -51,6 +54,7 @@ class MemoryClientStore final : public ClientStore {
   std::map<VolumeId, proto::Volume> volumes;
   Format zone_format = Format::k2;
   std::set<std::string> exited_processes;
+  std::vector<proto::ClientIdentity> forks;
 };
 
 }  // namespace catena

@@ -115,10 +115,24 @@ class ClientFile::Store final : public ClientStore {
     return catena::is_process_running(process);
   }
 
+  // The thousands of clients of one exited process share a search.
+  std::vector<proto::ClientIdentity> list_forks(const proto::ClientIdentity& client) override {
+    if (std::exchange(searched_program_, client.program()) != client.program()) {
+      forks_.clear();
+      if (client.program().ends_with(get_boot_id())) {
+        forks_ = list_orphaned_forks().value_or(forks_);
+      }
+      std::erase_if(forks_, [&](const auto& fork) { return !may_be_fork_of(fork, client); });
+    }
+    return forks_;
+  }
+
  private:
   ClientFile& file_;
   UringLoop& loop_;
   std::function<bool(const std::string&)> is_local_;
+  std::string searched_program_;
+  std::vector<proto::ClientIdentity> forks_;
 };
 
 Result<std::unique_ptr<ClientFile>> ClientFile::open(const std::filesystem::path& path) {

@@ -74,13 +74,9 @@ Result<std::optional<ProcessStatus>> find_process(pid_t id) {
   return status;
 }
 
-Result<proto::ClientIdentity> make_local_identity(pid_t id, uid_t user) {
-  CATENA_ASSIGN_OR_RETURN(const auto process, find_process(id));
-  if (!process) {
-    return make_unidentified_client(fmt::format("a process of user {}", user));
-  }
+Result<proto::ClientIdentity> identify_process(const ProcessStatus& process) {
   // The jobs of fio, for example, are forked processes that write one volume together.
-  ProcessStatus program = *process;
+  ProcessStatus program = process;
   while ((program.flags & kForkedWithoutExec) != 0) {
     CATENA_ASSIGN_OR_RETURN(const auto parent, find_process(program.parent_id));
     if (!parent ||
@@ -92,13 +88,21 @@ Result<proto::ClientIdentity> make_local_identity(pid_t id, uid_t user) {
   }
   proto::ClientIdentity identity;
   identity.set_program(format_process(program));
-  identity.set_process(format_process(*process));
+  identity.set_process(format_process(process));
   identity.set_process_id(program.id);
+  identity.set_command(program.command);
+  identity.set_stack_address(program.stack_address);
   identity.set_start_time(static_cast<double>(program.start_time) /
                           static_cast<double>(::sysconf(_SC_CLK_TCK)));
   identity.set_description(
       fmt::format("{} (pid {})", absl::CHexEscape(program.command), program.id));
   return identity;
+}
+
+Result<proto::ClientIdentity> make_local_identity(pid_t id, uid_t user) {
+  CATENA_ASSIGN_OR_RETURN(const auto process, find_process(id));
+  return process ? identify_process(*process)
+                 : make_unidentified_client(fmt::format("a process of user {}", user));
 }
 
 // A directory that vanishes or may not be read counts as ended. Fails only with a resource error.
@@ -157,6 +161,29 @@ bool is_process_running(const std::string& process) {
       read_process_status(static_cast<pid_t>(std::strtol(process.c_str(), nullptr, 10)));
   // Another error, such as a lack of file descriptors, proves no exit.
   return status ? format_process(*status) == process : status.error().code != ErrorCode::kNotFound;
+}
+
+Result<std::vector<proto::ClientIdentity>> list_orphaned_forks() {
+  std::vector<proto::ClientIdentity> forks;
+  CATENA_ASSIGN_OR_RETURN(const auto ids, list_processes());
+  for (const pid_t id : ids) {
+    CATENA_ASSIGN_OR_RETURN(const auto process, find_process(id));
+    if (process && (process->flags & kForkedWithoutExec) != 0) {
+      CATENA_ASSIGN_OR_RETURN(auto identity, identify_process(*process));
+      if (identity.program() == identity.process()) {
+        forks.push_back(std::move(identity));
+      }
+    }
+  }
+  std::ranges::sort(forks, {}, &proto::ClientIdentity::start_time);
+  return forks;
+}
+
+bool may_be_fork_of(const proto::ClientIdentity& fork, const proto::ClientIdentity& client) {
+  const bool has_addresses = fork.stack_address() != 0 && client.stack_address() != 0;
+  return fork.start_time() >= client.start_time() &&
+         (has_addresses ? fork.stack_address() == client.stack_address()
+                        : fork.command() == client.command());
 }
 
 proto::ClientIdentity identify_remote_peer(const FileDescriptor& socket) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "gateway/client_record.pb.h"
@@ -20,6 +21,12 @@ double get_boot_time();
 
 // Takes ClientIdentity::program or ClientIdentity::process.
 bool is_process_running(const std::string& process);
+
+// Returns the forks that are clients of their own, because the process that executed their program
+// has exited. Oldest first.
+Result<std::vector<proto::ClientIdentity>> list_orphaned_forks();
+// `fork` is one of those, and `client` is from the current boot.
+bool may_be_fork_of(const proto::ClientIdentity& fork, const proto::ClientIdentity& client);
 
 // Returns an unidentified client that is described by its IP address.
 proto::ClientIdentity identify_remote_peer(const FileDescriptor& socket);

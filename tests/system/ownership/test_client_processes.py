@@ -3,6 +3,7 @@ import ctypes
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import nbd
@@ -11,12 +12,31 @@ import pytest
 from cluster import run_program, wait_until
 from harness import CATENA_BINARY, IO_TIMEOUT, NbdClient
 from ownership_support import (assert_only_owner_writes, assert_outdated, assert_owner_unaffected,
-                               create_volume, get_arguments, get_socket_uri, restart_gateway,
-                               start_reader, start_writer, take_over_volume,
+                               close_connections, create_volume, get_arguments, get_socket_uri,
+                               restart_gateway, start_reader, start_writer, take_over_volume,
                                wait_for_connection_count, wait_until_serving)
 
 PR_SET_NAME = 15
 ADDR_NO_RANDOMIZE = 0x40000
+# Connects and forks, and its parent exits. It then writes once for each line of input.
+DAEMON_SCRIPT = """
+import nbd, os, sys
+def connect():
+    handle = nbd.NBD()
+    handle.connect_uri(sys.argv[1])
+    return handle
+handle = connect()
+if os.fork():
+    os._exit(0)
+for line in sys.stdin:
+    if line.strip() == "reconnect":
+        handle = connect()
+    try:
+        handle.pwrite(b"D" * 4096, 0)
+        print("ok", flush=True)
+    except nbd.Error as error:
+        print(error.errno, flush=True)
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -153,3 +173,21 @@ def test_owner_of_an_earlier_boot_is_released(cluster):
          CATENA_BINARY, "gateway", "--config", cluster.get_node("gateway-1")["config_file"]]))
     cluster.exit_stack.callback(process.kill)
     assert_owner_unaffected(cluster.start_vm("v", "gateway-2"))
+
+
+@pytest.mark.parametrize("interrupt", [restart_gateway, close_connections])
+@pytest.mark.parametrize("is_outdated", [False, True], ids=["current", "outdated"])
+def test_daemon_that_inherited_its_socket_reconnects_as_the_same_client(cluster, interrupt,
+                                                                        is_outdated):
+    with subprocess.Popen([sys.executable, "-c", DAEMON_SCRIPT, get_socket_uri(cluster)],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as parent:
+        def request_write(command):
+            print(command, file=parent.stdin, flush=True)
+            return parent.stdout.readline().strip()
+
+        assert parent.wait(IO_TIMEOUT) == 0
+        assert request_write("write") == "ok"
+        if is_outdated:
+            take_over_volume(cluster).quit_process()
+        interrupt(cluster)
+        assert request_write("reconnect") == ("EPERM" if is_outdated else "ok")

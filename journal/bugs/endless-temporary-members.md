@@ -23,8 +23,6 @@ not grant the head's whole window, even if the write fitted.
 blocks, which a new member must store first. Each heartbeat carries what the server's ledger has promised. The planner takes only a server whose
 remainder covers both. A retained replica likewise rejoins only beside what is promised, or it would be dropped and rejoin in turn.
 
-A change can still be futile, when several volumes see the same free blocks in one heartbeat. One of them then uses those blocks, so that ends.
-
 ## Result
 
 `StalledVolumesKeepTheirChainsInAMassCut` cuts off 18 of 40 simulated servers that are 90% full, under 160 writing volumes.
@@ -35,6 +33,21 @@ A change can still be futile, when several volumes see the same free blocks in o
 | With the evidence | 187 | 187 | 242 |
 
 `catena_sim --reserve` found a stalled volume with over six changes in 30 s in 22 of 300 seeds before, and in none of 500 after.
+
+## Volumes that compete for the last blocks
+
+We had argued that a change on evidence always consumes space, and must therefore end. That was wrong. The first check watched only stalled
+volumes while no other guest wrote. When the guests kept overwriting, 3 of 200 seeds had a working volume with 8 or 9 changes in 30 s: an
+overwrite on a temporary member that already has the block consumes nothing, so the same free blocks served one volume after another.
+
+| Change | Seeds with over six changes of one volume in 30 s |
+|---|---|
+| None | 3 of 200 |
+| Near the reserve, a member's credit is an eighth of what is left or the waiting write, instead of at least 64 blocks | 2 of 400, one with 16 changes |
+| Also, a member whose write would fit once the others return their credit waits 2 s for that before it asks to be replaced | 0 of 600 |
+
+**Cost.** Within 2 MiB of the reserve, a temporary member pipelines less. A write that lacks only other volumes' credit can wait 2 s, where a
+chain change took 0.2 s.
 
 **Why the simulator missed it.** Its full disks had at most six servers and three volumes, and no check counted chain changes.
 

@@ -13,6 +13,7 @@ namespace catena::sim {
 namespace {
 
 constexpr std::uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
+constexpr std::uint64_t kMaxWriteBlocks = 16;
 constexpr std::uint64_t kMaxUsedPercent = 95;
 constexpr Duration kSettlingTimeout = 1s;  // Until a store's count of used blocks is exact.
 constexpr Duration kObservationWindow = 30s;
@@ -41,13 +42,13 @@ class ReserveCheck {
         overwrite_volumes(Selection::kAll);
       }
     }
-    check_stalled_chains();
+    check_chain_changes();
     cluster_.get_network().heal();
     for (const NodeId server : servers) {
       cluster_.start_node(server);
     }
     overwrite_volumes(Selection::kAll);
-    overwrite_volumes(Selection::kAll);
+    check_chain_changes();
     // With the smallest budget, filling the new servers would outlast the timeout.
     execute_admin_request(
         cluster_, parse_admin_request("set_setting { key: 'recovery.rebalance' value: 'false' }"))
@@ -103,8 +104,9 @@ class ReserveCheck {
   }
 
   // A guest skips the writes that are due while it is stalled.
-  void overwrite_volumes(Selection selection) {
-    const std::uint64_t write_blocks = random_.draw_choice({1, 4, 16});
+  void overwrite_volumes(Selection selection, std::uint64_t min_write_blocks = 1) {
+    const std::uint64_t write_blocks =
+        std::max(min_write_blocks, random_.draw_choice({1UL, 4UL, kMaxWriteBlocks}));
     std::vector<Guest*> guests;
     for (Guest& guest : workload_.get_guests()) {
       if (selection == Selection::kAll || !is_being_copied(guest.get_volume().id)) {
@@ -141,23 +143,30 @@ class ReserveCheck {
     }
   }
 
-  void check_stalled_chains() {
-    world_.run_for(kObservationWindow / 3);
-    for (Guest& guest : workload_.get_guests()) {
-      if (!guest.is_idle()) {
-        count_probe("sim.volume_stalled_in_full_zone");
-      }
+  void overwrite_for(Duration duration) {
+    for (const Duration end_time = world_.get_time() + duration; world_.get_time() < end_time;) {
+      overwrite_volumes(Selection::kAll, kMaxWriteBlocks);
+      world_.run_for(3s);
     }
+  }
+
+  // A volume that is stalled, or whose copy has no space for its writes, must not keep trying.
+  void check_chain_changes() {
+    overwrite_for(kObservationWindow / 3);
     std::map<VolumeId, std::uint64_t> initial_counts;
-    for (const auto& [id, record] : cluster_.get_metadata().get_volumes()) {
+    for (const Guest& guest : workload_.get_guests()) {
+      const VolumeId id = guest.get_volume().id;
       initial_counts[id] = cluster_.get_monitor().count_activations(id);
     }
-    world_.run_for(kObservationWindow);
+    overwrite_for(kObservationWindow);
     for (const Guest& guest : workload_.get_guests()) {
       const VolumeId id = guest.get_volume().id;
       const std::uint64_t count = cluster_.get_monitor().count_activations(id) - initial_counts[id];
-      require(guest.is_idle() || count <= kMaxChangeCount,
-              "I8: stalled volume={} had change_count={} without a new fault", id, count);
+      count_probe(guest.is_idle() ? "sim.volume_working_in_full_zone"
+                                  : "sim.volume_stalled_in_full_zone");
+      require(count <= kMaxChangeCount,
+              "I8: volume={} with is_stalled={} had change_count={} without a new fault", id,
+              !guest.is_idle(), count);
     }
   }
 

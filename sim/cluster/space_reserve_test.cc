@@ -53,8 +53,8 @@ TEST_F(SpaceReserveTest, ExpectedFailureReadWaitsUntilAServerFitsTheUncommittedW
 
 TEST_F(SpaceReserveTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVolume) {
   lose_two_servers();
-  // Of its 25 blocks above the reserve, the temporary member stores 8 and holds 16 as credit.
-  cluster_->add_servers(1, 27);
+  // Of its 16 blocks above the reserve, the temporary member stores 8 and holds one as credit.
+  cluster_->add_servers(1, 17);
   complete_write(kEightBlocks);
   cluster_->get_network().isolate(get_chain().back());
   cluster_->add_servers(1, 4);

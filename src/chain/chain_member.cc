@@ -193,8 +193,14 @@ Duration ChainMember::get_stall_duration(TimePoint now) const {
   return std::max(get_write_stall_duration(now), lease_stall_.get_stall_duration(now));
 }
 
+// Other volumes return idle credit within kIdleCreditTimeout, which is cheaper than a chain change.
+bool ChainMember::is_out_of_space(TimePoint now) const {
+  return is_short_of_space() && (is_map_full() || !replicator_.may_fit_refused_write_later() ||
+                                 get_write_stall_duration(now) >= 2 * kIdleCreditTimeout);
+}
+
 bool ChainMember::has_waiting_writes() const {
-  if (!log_.get_records().empty() || is_out_of_space()) {
+  if (!log_.get_records().empty() || is_short_of_space()) {
     return true;
   }
   return sequencer_ && (sequencer_->has_queued_requests() || ownership_->has_queued_requests());
@@ -209,7 +215,7 @@ bool ChainMember::has_unreachable_member() const {
 // Excludes the time that a commit may have spent in the CommitQueues of the later members.
 Duration ChainMember::get_write_stall_duration(TimePoint now) const {
   const bool is_delayable =
-      !log_.get_records().empty() && replicator_.is_commit_delayable() && !is_out_of_space();
+      !log_.get_records().empty() && replicator_.is_commit_delayable() && !is_short_of_space();
   return std::max(0ns,
                   write_stall_.get_stall_duration(now) - (is_delayable ? kMaxCommitDelay : 0ns));
 }

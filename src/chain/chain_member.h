@@ -57,15 +57,17 @@ class ChainMember {
   // Retries stalled work and releases idle credit. Returns whether more ticks are needed.
   bool handle_tick(TimePoint now);
   [[nodiscard]] Duration get_stall_duration(TimePoint now) const;
-  [[nodiscard]] bool is_out_of_space() const {
-    return (!log_.is_full() && get_refused_blocks() != 0) || is_map_full();
-  }
+  // Returns whether this partial member should be replaced for lack of space.
+  [[nodiscard]] bool is_out_of_space(TimePoint now) const;
   [[nodiscard]] std::uint64_t get_refused_blocks() const {
     return replicator_.get_refused_blocks();
   }
 
  private:
   [[nodiscard]] bool is_map_full() const { return log_.is_map_full(); }
+  [[nodiscard]] bool is_short_of_space() const {
+    return (!log_.is_full() && get_refused_blocks() != 0) || is_map_full();
+  }
   [[nodiscard]] bool has_waiting_writes() const;
   [[nodiscard]] bool has_unreachable_member() const;
   [[nodiscard]] Duration get_write_stall_duration(TimePoint now) const;

@@ -481,7 +481,7 @@ std::optional<proto::StalledVolume> Replica::find_stall(TimePoint now) const {
   stall.set_volume_id(volume_);
   stall.set_epoch(log_->get_activation().epoch());
   stall.set_stalled_ns(duration.count());
-  if (member_ && member_->is_out_of_space()) {
+  if (member_ && member_->is_out_of_space(now)) {
     stall.set_is_out_of_space(true);
     stall.set_write_bytes(member_->get_refused_blocks() * kBlockSize);
   }

@@ -44,6 +44,9 @@ class Replicator {
     return refill_timer_.is_running() && credit_.get_unused() < credit_minimum_ ? credit_minimum_
                                                                                 : 0;
   }
+  [[nodiscard]] bool may_fit_refused_write_later() const {
+    return account_.may_fit_later(credit_minimum_);
+  }
   // Returns whether the store can take another uncommitted record of this volume.
   [[nodiscard]] bool has_record_space() const;
   // Tells the server's ContentionMonitor of a read or write of this volume.

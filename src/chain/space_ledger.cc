@@ -182,8 +182,11 @@ bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t minimum,
   if (!ledger_.waiters_.empty()) {
     demand = std::min(demand, minimum);
   }
-  const std::uint64_t max_window = std::clamp<std::uint64_t>(
-      available / kWindowDivisor, kMaxTransferBlockCount, kMaxWindowBlocks);
+  // A member that pinned the last space above the reserve would have the others replaced.
+  const std::uint64_t min_window =
+      limit == SpaceLimit::kRecovery ? minimum : kMaxTransferBlockCount;
+  const std::uint64_t max_window =
+      std::max(std::min(available / kWindowDivisor, kMaxWindowBlocks), min_window);
   const std::uint64_t window = std::max(standing_, std::min(demand, max_window));
   const std::uint64_t missing = subtract_saturating(window, unused + uncommitted_blocks);
   const std::uint64_t granted = std::min(missing, available);
@@ -241,6 +244,13 @@ std::uint64_t RecoveryAccount::get_available_blocks() const {
   return std::min(
       subtract_saturating(headroom, missing_blocks_ > headroom ? claim_.credit_blocks : 0),
       ledger_.get_available_blocks(SpaceLimit::kAllocation));
+}
+
+bool RecoveryAccount::may_fit_later(std::uint64_t block_count) const {
+  const SpaceUsage usage = ledger_.store_.get_space_usage();
+  return usage.used_blocks + ledger_.claims_.reserved_blocks - claim_.reserved_blocks +
+             block_count <=
+         get_limit_blocks(usage, SpaceLimit::kRecovery);
 }
 
 void RecoveryAccount::update_claim(std::uint64_t reserved_blocks) {

@@ -56,6 +56,9 @@ class RecoveryAccount {
   [[nodiscard]] bool is_limited() const {
     return has_missing_blocks() && missing_blocks_ > get_headroom();
   }
+  // Returns whether `block_count` blocks would fit if all credit and uncommitted blocks were
+  // returned.
+  [[nodiscard]] bool may_fit_later(std::uint64_t block_count) const;
   // Returns the blocks that the replica may allocate, besides its unused credit.
   [[nodiscard]] std::uint64_t get_available_blocks() const;
 

@@ -108,7 +108,8 @@ TEST_F(StorageServerTest, TemporaryMemberLeavesTheSpaceThatACopyHasReserved) {
   ASSERT_TRUE(copy.try_reserve(reserved_blocks, 0));
   ledger.get_account(2).set_missing_blocks(RecoveryAccount::kUnlimited);
   SpaceCredit temporary_credit(ledger.get_account(2));
-  EXPECT_FALSE(temporary_credit.refill(20, 0, 0, SpaceLimit::kRecovery));
+  EXPECT_FALSE(temporary_credit.refill(20, 11, 0, SpaceLimit::kRecovery));
+  EXPECT_TRUE(temporary_credit.refill(20, 10, 0, SpaceLimit::kRecovery));
   EXPECT_EQ(temporary_credit.get_unused(), 10);
 
   // The copy's own credit is for the blocks that it has reserved.

@@ -56,6 +56,7 @@ A mark ends at the replica's next activation, not at its next Prepare. A Prepare
   activated an epoch. It would lie in the range, and be fresh for ever.
 - **A rebuild wrote an empty record of stamps.** The etcd layout stores an empty value as a deletion, and the followers aborted on it. The simulated store
   keeps empty values, so only the tests of real processes failed. The rebuild now erases the key.
+- **A salvage took a stale replica for a witness,** and refused with "its replicas together hold every write". It now reports that the last writes are lost.
 - **The first property of the model,** that the original is always recognized, failed: an election can forget a stamp that was heard and not committed.
   It holds for committed stamps.
 

@@ -153,6 +153,20 @@ TEST_F(FreshnessTest, RemovalBeforeTheOldDisksReturnAcceptsNothing) {
   expect_recorded_loss();
 }
 
+TEST_F(FreshnessTest, SalvageOfStaleDisksReportsThatTheLastWritesAreLost) {
+  start_chain();
+  write_and_lose_power(3);
+  start_servers_except({});
+  const auto report =
+      execute_admin_request(*cluster_, parse_admin_request("salvage_volume { name: 'v1' }"));
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_TRUE(report->salvage().lacks_last_writes());
+
+  cluster_->get_monitor().discard_history(1);
+  EXPECT_EQ(execute_request("salvage_volume { name: 'v1' accept_loss: true force: true }"), "");
+  expect_recorded_loss();
+}
+
 TEST_F(FreshnessTest, OneFreshDiskBesideAnOldAndABlankOneNeedsNoOperator) {
   start_chain();
   write_and_lose_power(1);

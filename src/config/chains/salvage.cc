@@ -73,7 +73,8 @@ Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoc
     return make_error(ErrorCode::kFailedPrecondition, "no reachable server holds a replica");
   }
   const auto is_current = [&](const Holder& holder) {
-    return is_witness(*holder.participant, last_epoch);
+    return is_witness(*holder.participant, last_epoch) &&
+           holder.status->freshness() != proto::STALE;
   };
   const auto get_last_index = [&](const Holder& holder) {
     return holder.participant->is_divergent ? LogIndex{holder.status->commit_index()}

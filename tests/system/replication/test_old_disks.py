@@ -131,6 +131,9 @@ def test_removal_of_the_missing_member_needs_fresh_disks_or_an_accepted_loss(sta
                                                                              are_disks_old):
     cluster = start_cluster(server_count=4)
     *witnesses, missing_member = chain = write_two_versions(cluster)
+    running_vm = cluster.start_vm("v")
+    assert running_vm.read_character() == "B"
+    wait_for_stamps(cluster)
     lose_power(cluster, chain, witnesses if are_disks_old else [])
     cluster.start(*witnesses)
     wait_for_advice(cluster, "old copies" if are_disks_old else f"server remove {missing_member}")
@@ -139,6 +142,8 @@ def test_removal_of_the_missing_member_needs_fresh_disks_or_an_accepted_loss(sta
     if are_disks_old:
         cluster.run_command("server", "remove", missing_member, "--accept-loss")
     assert cluster.wait_for_health(), cluster.explain_volume("v")
+    assert running_vm.read_character() == (None if are_disks_old else "B")
+    assert ("Input/output error" in running_vm.output) == are_disks_old
     assert read_first_character(cluster) == ("A" if are_disks_old else "B")
     assert bool(cluster.run_json("volume", "show", "v")["data_loss"]) == are_disks_old
 

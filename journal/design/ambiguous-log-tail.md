@@ -14,8 +14,8 @@ ends before the group. Only a later group tells them apart, and the last group h
 
 1. An acknowledged record is durable on every member of its epoch.
 2. A member that drops its last group has restarted, and then looks like a member on a slightly old disk.
-3. A chain change accepts restarted witnesses only when every member has reported, has lost its disk or was removed. A witness
-   that has not restarted has dropped nothing.
+3. A chain change accepts restarted witnesses only when every member has reported, has lost its disk, was removed or was left out
+   by `volume confirm`. A witness that has not restarted has dropped nothing. A freshness stamp does not cover the last group.
 4. The longest log wins, so the record survives if any remaining member has it.
 5. If none has it, but the leader or a gateway knows of the acknowledgement, the volume waits for `volume confirm`.
 

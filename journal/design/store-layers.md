@@ -95,3 +95,11 @@ The disk requests and the bytes that a commit logs are unchanged.
 stale and partial sources, damaged and unreadable pages, a full data area and a full page area. It compares every view, allocation,
 list of changes, block count and digest with the log. It found [one old bug](../bugs/page-joins-evicted-before-their-turn.md). Under
 valgrind it found a new one: a timer that outlived the store freed an index, which updated the store's memory budget.
+
+| Check | Result |
+|---|---|
+| 4,000 further seeds of each of its four variants | No failure of the store. One seed exposed a wait in the test that did not advance the store's clock |
+| The 27 mistakes of `sim/mutations/store_mutations.toml` | All caught, 26 of them within the default 40 seeds. `repair_ignores_gaps_of_its_source` needs up to 400 |
+| `store_fuzzer` with layers, under AddressSanitizer and UndefinedBehaviorSanitizer | 258,984 inputs, no report |
+
+The model never forgets a discarded interval, and has no rollbacks. One scripted test covers the former.

@@ -102,3 +102,15 @@ The session table listed readers too, so a volume stayed attached while its read
 under a running machine. Refusing every deletion while any gateway is down would be safe, but one dead host would block the whole zone. Committing each attachment would put etcd
 into every handshake. The leader instead remembers what a gateway had attached when its connection closed, until it reports again, is removed, or a write or an attach has outdated
 those clients. A new leader does not know this.
+
+## What a new client pays
+
+Medians in milliseconds of 100 clients in a row (libnbd, Unix socket, three local servers on one disk), for three alternating runs on a loaded machine.
+
+| Version | Handshake | First read of 4 KiB | First write of 4 KiB |
+|---|---|---|---|
+| 0.2.1 | 1.30, 1.21, 0.99 | 0.28, 0.25, 0.20 | 1.42, 1.36, 1.06 |
+| Ownership | 1.23, 1.15, 1.08 | 0.72, 0.58, 0.45 | 0.65, 0.62, 0.38 |
+
+The first read now waits for `ACCESS` and a flush. I expected a slower handshake too, since it adds two exchanges with the chain. The likely reason that it is not: an append is
+cheaper than the replacement of the file, which 0.2.1 paid there and again before the first write. The two changes were not measured apart.

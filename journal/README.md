@@ -16,6 +16,7 @@ The problem, each option with its numbers, and the choice.
 - [backfill-streaming](design/backfill-streaming.md): Backfill without a round trip per batch
 - [block-checksum](design/block-checksum.md): A block checksum that guest data cannot cancel
 - [bootstrap](design/bootstrap.md): An empty metadata store waits for a command
+- [build-and-test-times](design/build-and-test-times.md): Build and test times
 - [capacity-simulator](design/capacity-simulator.md): A simulator with capacity
 - [chain-change](design/chain-change.md): One etcd write and two flushes per chain change
 - [config-availability](design/config-availability.md): Answering within 2 s without a leader
@@ -159,6 +160,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [elections-postponed-recovery](bugs/elections-postponed-recovery.md): Elections postponed replacements and the scrub
 - [empty-name-prefix](bugs/empty-name-prefix.md): `volume delete "" --count 2` deleted the volumes 0 and 1
 - [endless-rejoin](bugs/endless-rejoin.md): A server that reached only the config service kept its volumes at two copies
+- [endless-temporary-members](bugs/endless-temporary-members.md): A volume at the reserve tried one temporary member after another
 - [enospc-after-a-pause-in-a-fast-fill](bugs/enospc-after-a-pause-in-a-fast-fill.md): A pause during a fast fill caused `ENOSPC` in a zone that was 85% full
 - [etcd-founding-token](bugs/etcd-founding-token.md): A disk of an earlier etcd cluster joined the next one
 - [etcd-join-with-member-down](bugs/etcd-join-with-member-down.md): With one of five etcd members down, no other could be replaced

@@ -33,6 +33,8 @@ def test_gate_awaits_every_older_node_and_then_refuses_one(start_cluster):
     restart_nodes(cluster, ["gateway-2"], CATENA_BINARY)
     assert wait_until(lambda: cluster.get_status()["config"]["format"] == 3, COMMAND_TIMEOUT)
 
+    cluster.stop("gateway-2")
+    (cluster.directory / "data/gateway-2/clients").unlink()  # The previous release cannot read it.
     restart_nodes(cluster, ["gateway-2"], CATENA_PREVIOUS_BINARY)
     wait_for_problem(cluster, "node_outdated", ["gateway-2"])
     assert cluster.start_vm("v", "gateway-1").try_write("A")

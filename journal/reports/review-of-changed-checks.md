@@ -164,3 +164,17 @@ losses. For the tests of fencing, only the lists of scenarios were compared, wit
 | Ownership | No way was found for an outdated client to write. A client that a rollback has stopped sends `RELEASE` again after each restart of its gateway, which can release an idle successor with the same number until that writes. |
 | Freshness stamps | No missed loss was found. A loss that 0.2.1 recorded has no epoch, so a divergent replica that reports later replaces its cause. |
 | Pending size, expected ids, bootstrap, space ledger, memory of requests | Nothing found. |
+
+## Changes from exclusive ownership to `1a90160`
+
+The same reader compared the diffs of the system tests, the simulator's scenarios and oracles, and `chain.pml`.
+
+| Change | Verdict |
+|---|---|
+| Two expected failures of `test_old_disks.py`, with images from a config outage, are deleted | The loss remains, as a stated assumption. No test of real processes shows it any more. |
+| `confirm` and `server remove` get `--accept-loss`, and tests wait for stamps | As strict. New assertions check the refusal without it. |
+| `test_upgrade.py` runs `volume handover` before it writes a volume of 0.1.0 | Looser: it no longer shows that a process which is older than the gateway's records writes without a command. The rules of ownership forbid that write. |
+| `test_full_gateway_disk.py` no longer reads before the waiting write | Looser, by design: a client's first read now waits for the gateway's disk too. |
+| After a salvage or an accepted loss, a new client reads | Stricter: the earlier client must get `EIO`. |
+| `DeleteOrderTest`, one `SpaceReserveTest` and the rollback after a restart have other delays or timeouts | They change the setup, and no assertion. |
+| `test_format_gate.py` deletes a gateway's `clients` file before it starts 0.2.1 there | That release cannot read the file. The test is about its refusal by the config service. |

@@ -74,6 +74,27 @@ TEST_F(FullStoreTest, VolumeWithThreeCopiesGivesOneUpForAVolumeWithOne) {
   workload_->read_volumes();
 }
 
+TEST_F(FullStoreTest, VolumeGivesACopyUpForASecondMemberThatHasLostItsSpace) {
+  start_cluster({.server_count = 3, .rack_count = 3, .capacity_blocks = kCapacityBlocks});
+  fill_volume(10);
+  const std::vector<NodeId> chain = get_chain();
+  cluster_->add_servers(1, kCapacityBlocks);
+  execute_admin_request(*cluster_, parse_admin_request("pause_recovery {}")).value();
+  get_guest().zero({0, 5 * kSectorsPerBlock});
+  world_.run_for(10s);
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write({0, 5 * kSectorsPerBlock});
+  cluster_->start_node(chain[1]);
+  world_.run_for(20s);
+  ASSERT_EQ(get_chain(), std::vector(chain.begin(), chain.begin() + 2));
+  fill_volume(944);  // Takes the space that the rejoined replica needs.
+  execute_admin_request(*cluster_, parse_admin_request("resume_recovery {}")).value();
+  world_.run_for(60s);
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().by_copy_count(2), 2);
+  workload_->read_volumes();
+}
+
 TEST_F(FullStoreTest, RejoinedMemberFreesTrimmedBlocksWithoutAGrant) {
   constexpr std::uint64_t kChunkSectors = 10 * kSectorsPerBlock;
   constexpr std::uint64_t kChunkCount = 85;

@@ -42,7 +42,8 @@ absl::btree_map<ServerIndex, double> sum_needed_bytes(const Zone& zone, const Mo
           server.index, bytes);
       best = std::min(best.value_or(candidate), candidate);
     }
-    if (best && std::get<2>(*best) > 0) {
+    // A member needs no further bytes, but its server may lack those that it counts as inbound.
+    if (best) {
       needed_bytes[std::get<1>(*best)] += std::get<2>(*best);
     }
   }

@@ -303,6 +303,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [scrub-skipped-by-restart](bugs/scrub-skipped-by-restart.md): A restart skipped a member's scrub for a whole interval
 - [sealed-chain-in-config-outage](bugs/sealed-chain-in-config-outage.md): A config outage stalled chains whose members were all healthy
 - [second-connection](bugs/second-connection.md): A second connection ended the session of a fenced QEMU
+- [second-member-without-space](bugs/second-member-without-space.md): A volume kept one copy although another could have given one up
 - [session-backlog](bugs/session-backlog.md): Closed connections piled up as sessions
 - [shared-session](bugs/shared-session.md): A QEMU with a cookie base shared a session, and overwrote a newer writer
 - [shrinking-volume](bugs/shrinking-volume.md): A restarted gateway shrank a running machine's volume

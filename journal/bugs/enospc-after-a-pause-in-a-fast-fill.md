@@ -42,6 +42,10 @@ The same rule ends the `ENOSPC` of a volume that grows faster than replicas can 
 **Cost.** A real `ENOSPC` can come one heartbeat later, and up to 30 s later if a move looks possible and never starts. A guest can wait for
 a whole move, or for the end of a fault, where it used to be paused. It resends the write about twice a second meanwhile.
 
+**A wait without an end.** At first a planned move counted as leaving. In one simulated seed the leader reported a move for minutes without
+starting it, and single writes waited up to 110 s for their `ENOSPC`. A move now counts once its destination has joined the chain. Why
+that move never started was not traced.
+
 ## Fewer needless moves
 
 Waiting removes the errors, but the moves were still a storm. New copies in the nine simulated fills of `PausedFillTest`, each change by itself:

@@ -15,6 +15,15 @@ std::uint64_t get_copy_headroom(const Server* server) {
   return may_take_copy ? server->get_headroom(kNewCopyFloorPercent) : 0;
 }
 
+// A move that is only planned may be withdrawn and planned again without end.
+bool is_move_pending(const Volume& volume, const Replica& replica) {
+  if (!replica.is_member() || !replica.move || replica.is_discarded()) {
+    return false;
+  }
+  const Replica* destination = volume.find_replica(replica.move->destination);
+  return destination == nullptr || !destination->is_member();
+}
+
 }  // namespace
 
 std::uint64_t count_leaving_bytes(const Zone& zone, const Server& server) {
@@ -22,7 +31,7 @@ std::uint64_t count_leaving_bytes(const Zone& zone, const Server& server) {
   for (const VolumeId id : server.volumes) {
     const Volume& volume = *zone.find_volume(id);
     const Replica& replica = *volume.find_replica(server.index);
-    if (replica.is_departing(zone.now) ||
+    if ((replica.is_departing(zone.now) && !is_move_pending(volume, replica)) ||
         (replica.is_temporary && volume.copy_count > 0 && !volume.is_new_copy_blocked)) {
       bytes += replica.used_bytes;
     }

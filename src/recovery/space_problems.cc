@@ -57,6 +57,9 @@ Advice describe_full_server(const Zone& zone, const Server& server) {
     return {.reason =
                 state + "; its temporary members are deleted once their volumes have two copies"};
   }
+  if (server.is_space_expected) {
+    return {.reason = state + "; looking for another server for one of its replicas"};
+  }
   return {.reason = state + "; no other server has space for any of its replicas",
           .command = "catena server add"};
 }

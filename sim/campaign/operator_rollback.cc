@@ -203,12 +203,13 @@ class OperatorRollback {
     cluster_.get_monitor().discard_history(kVolume);
   }
 
-  void execute_until_accepted(const std::string& text) {
+  // Returns false if an error contains a nonempty `final_error`.
+  bool execute_until_accepted(const std::string& text, std::string_view final_error = {}) {
     const Duration deadline = world_.get_time() + kLivenessTimeout;
     for (;;) {
       const auto response = execute_admin_request(cluster_, parse_admin_request(text));
-      if (response) {
-        return;
+      if (response || (!final_error.empty() && response.error().message.contains(final_error))) {
+        return response.has_value();
       }
       require(world_.get_time() < deadline, "liveness: {}: {}", text, response.error().message);
       world_.run_for(kRetryInterval);
@@ -237,10 +238,9 @@ class OperatorRollback {
 
   void remove_server(NodeId server) {
     const std::string text = fmt::format("remove_server {{ server: '{}' force: true", server);
-    if (const auto response = execute_admin_request(cluster_, parse_admin_request(text + "}"));
-        !response) {
-      has_accepted_loss_ |= response.error().message.contains("--accept-loss");
-      execute_until_accepted(fmt::format("{} accept_loss: {} }}", text, has_accepted_loss_));
+    if (!execute_until_accepted(text + " }", "--accept-loss")) {
+      has_accepted_loss_ = true;
+      execute_until_accepted(text + " accept_loss: true }");
     }
     removed_servers_.insert(server);
   }

@@ -66,6 +66,8 @@ An offer and its echo each wait up to 250 ms for a heartbeat. With the offer and
 therefore rises 400 ms after each commit, so that the echoes arrive just before the next: at most 1.7 s by calculation. `StampWindowTest` checks 2 s at
 20 phases. The leader also judges by stamps that it has heard and not yet committed.
 
+A disk's first stamp is echoed and committed at once. It took up to 0.6 s, in which the simulator crashed a new zone's servers and found them unknown.
+
 ## The witness rule
 
 One fresh witness suffices once no member is missing. Before, a stale, a blank and a current disk needed an operator. The price is that one copy

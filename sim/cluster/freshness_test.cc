@@ -114,6 +114,14 @@ TEST_P(StampWindowTest, ThreeCopiesOfBusyDisksAreStaleTwoSecondsAfterAWrite) {
 
 INSTANTIATE_TEST_SUITE_P(Phases, StampWindowTest, ::testing::Range(0, 20));
 
+TEST_F(FreshnessTest, FirstStampOfANewServerWaitsForNoHeartbeat) {
+  start_chain();
+  cluster_->add_servers(1, cluster_->get_options().capacity_blocks);
+  world_.run_for(200ms);
+  EXPECT_EQ(cluster_->get_metadata().get_stamps().entries_size(),
+            cluster_->list_nodes(Role::kStorage).size());
+}
+
 TEST_F(FreshnessTest, IdleZoneCommitsNothing) {
   start_chain();
   world_.run_for(2min);

@@ -214,8 +214,14 @@ void ReplicaTable::lower_freshness(proto::Freshness verdict) {
 }
 
 void ReplicaTable::store_stamp(const proto::DiskStamp& stamp, Callback on_durable) {
+  const bool is_first = !metadata_.has_stamp();
   *metadata_.mutable_stamp() = stamp;
-  exercise_disk(std::move(on_durable));
+  exercise_disk([this, is_first, on_durable = std::move(on_durable)]() mutable {
+    on_durable();
+    if (is_first) {  // Until it is recorded, a restart makes every replica's freshness unknown.
+      config_link_.send_heartbeat();
+    }
+  });
 }
 
 void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {

@@ -42,6 +42,12 @@ only client is refused. Asking the owner's gateway solves this unless that gatew
 | Always void the owner's writes in transit, and never ask | Simplest, but each backup job would stall production for two commits, and the writes before an `NBD_CMD_DISC` would be dropped. |
 | Ask, and void after 2 s of silence | Chosen. The owner stays the owner. If it is alive, it acquires again and resends, and its guest sees nothing. |
 
+## Counting the 30 s
+
+The count first lived in the replica, where it outlasted a chain change but not a change of the head. One of about 300 simulated losses of a
+host missed 35 s, because a rebalance moved the head meanwhile. The waiting gateway now echoes the count, which serves any new head and
+needs no state outside an epoch. An echo may be old, so a head takes at most 28 s from it.
+
 ## What Spin found
 
 `spec/ownership.pml` was written before the code. It finds 19 seeded mistakes, among them the rule of 0.2.1 (`LAST_CLIENT_WINS`,
@@ -63,7 +69,6 @@ Three clients with three writes, a delayed request and a restart exceed 12 GB: 6
 - Rollback evidence is the position of a client's own replies. A client that has only *read* another's discarded write has none, so it is
   stopped only by the recorded loss. Closing that would take a commit index in every read reply, for the case of a rollback that loses
   acknowledged writes unnoticed, which is already a broken assumption.
-- The 30 s are counted by one server. A chain change keeps the count, but a new head starts again.
 - A migration target owns nothing until it writes, and migrating an outdated machine revives it. NBD cannot tell either from a new start.
 
 ## The simulator

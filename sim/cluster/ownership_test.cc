@@ -132,6 +132,15 @@ TEST_F(OwnershipTest, GuestOfACutOffHostRestartsElsewhereAndItsOldWriteNeverLand
   check_healing();
 }
 
+TEST_F(OwnershipTest, NewHeadContinuesTheWaitForASilentOwner) {
+  start_owner();
+  isolate_owner();
+  Guest& successor = start_guest();
+  EXPECT_EQ(write_block(successor, 20s), std::nullopt);
+  cluster_->stop_node(get_chain().front(), StopMode::kCrash);
+  EXPECT_EQ(wait_for_status(successor, kRestartTimeout - 20s), IoStatus::kOk);
+}
+
 TEST_F(OwnershipTest, WriteOfAKilledGuestDoesNotOutdateItsSuccessorWhenThePartitionHeals) {
   start_owner();
   Guest& owner = isolate_owner();

@@ -37,11 +37,10 @@ bool StallDetector::update(bool is_waiting, std::uint64_t progress, TimePoint no
 }
 
 ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
-                         BlockRepairer& repairer, OwnerMonitor& owner_monitor)
+                         BlockRepairer& repairer)
     : context_(context),
       position_(std::move(position)),
       log_(log),
-      owner_monitor_(owner_monitor),
       replicator_(context, position_, log,
                   [this] {
                     if (sequencer_) {
@@ -54,8 +53,7 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
     context_.transport.reset_connection_backoff(member);
   }
   if (position_.is_head()) {
-    ownership_ =
-        std::make_unique<OwnershipHandler>(context, position_, log, replicator_, owner_monitor);
+    ownership_ = std::make_unique<OwnershipHandler>(context, position_, log, replicator_);
     sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer, *ownership_);
     handle_volume_update();
   }
@@ -96,8 +94,8 @@ void ChainMember::handle_ownership_request(NodeId sender, OwnershipHandler::Requ
 }
 
 void ChainMember::handle_owner_answer(const proto::OwnerQuery& answer) {
-  if (position_.is_head()) {
-    owner_monitor_.handle_answer(answer);
+  if (ownership_) {
+    ownership_->handle_owner_answer(answer);
   } else {
     send_protobuf(context_.transport, position_.members.front(), Lane::kData,
                   MessageType::kOwnerQueryReply, answer);

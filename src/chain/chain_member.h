@@ -32,7 +32,7 @@ class StallDetector {
 class ChainMember {
  public:
   ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
-              BlockRepairer& repairer, OwnerMonitor& owner_monitor);
+              BlockRepairer& repairer);
 
   [[nodiscard]] const ChainPosition& get_position() const { return position_; }
   // Returns the gateway whose write the head received last, or kNone.
@@ -78,7 +78,6 @@ class ChainMember {
   ChainContext& context_;
   ChainPosition position_;
   ReplicaLog& log_;
-  OwnerMonitor& owner_monitor_;
   Replicator replicator_;
   Reader reader_;
   // Only on the head.

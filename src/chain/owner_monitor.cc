@@ -26,13 +26,23 @@ void OwnerMonitor::record_wait(const OwnerTable::State& state, TimePoint now) {
     acquire_index_ = state.acquire_index;
     answer_time_ = backoff_start_time_ = next_query_time_ = elapsed_;
     first_query_number_ = query_count_ + 1;
-    has_ended_ = false;
+    last_write_index_ = state.last_write_index;
+    has_answered_ = has_ended_ = false;
     waiters_.clear();
   } else {
     elapsed_ += std::min(interval, kMaxCountedInterval);
   }
   if (std::exchange(last_write_index_, state.last_write_index) != state.last_write_index) {
     answer_time_ = elapsed_;
+    has_answered_ = true;
+  }
+}
+
+// The earlier count may be old, so this head still asks for kAccessTimeout.
+void OwnerMonitor::inherit_silence(Duration silence) {
+  if (!has_answered_) {
+    answer_time_ =
+        std::min(answer_time_, elapsed_ - std::min(silence, kExpiryTimeout - kAccessTimeout));
   }
 }
 
@@ -77,6 +87,7 @@ void OwnerMonitor::handle_answer(const proto::OwnerQuery& answer) {
     return;
   }
   answer_time_ = elapsed_;
+  has_answered_ = true;
   has_ended_ |= answer.state() == proto::OwnerQuery::ENDED;
   if (answer.state() == proto::OwnerQuery::ALIVE) {
     alive_query_number_ = std::max(alive_query_number_, answer.query_number());

@@ -11,8 +11,6 @@ namespace catena {
 
 // What the head knows of whether the owner still runs. It asks the owner's gateway only while
 // other clients wait, and counts only the time during which they do. Performs no I/O.
-//
-// It outlasts an epoch, so that a chain change does not restart its timeouts.
 class OwnerMonitor {
  public:
   static constexpr Duration kExpiryTimeout = 30s;
@@ -28,9 +26,12 @@ class OwnerMonitor {
 
   // Call for each request that waits for the owner of `state`, before the functions below.
   void record_wait(const OwnerTable::State& state, TimePoint now);
+  // Continues the count of an earlier head, unless the owner has answered this one.
+  void inherit_silence(Duration silence);
+  [[nodiscard]] Duration get_silence() const { return elapsed_ - answer_time_; }
   // Returns whether the owner has ended, or its gateway has not answered for kExpiryTimeout.
   [[nodiscard]] bool should_release(bool never_expires) const {
-    return has_ended_ || (!never_expires && elapsed_ - answer_time_ >= kExpiryTimeout);
+    return has_ended_ || (!never_expires && get_silence() >= kExpiryTimeout);
   }
   // For a first access. Any verdict but kUnknown ends the client's wait.
   Verdict take_verdict(std::uint64_t client_number);
@@ -61,6 +62,7 @@ class OwnerMonitor {
   std::uint64_t query_count_ = 0;
   std::uint64_t first_query_number_ = 0;  // About this acquisition.
   std::uint64_t alive_query_number_ = 0;  // The highest that was answered with ALIVE.
+  bool has_answered_ = false;
   bool has_ended_ = false;
   std::map<std::uint64_t, Waiter> waiters_;  // By client number.
 };

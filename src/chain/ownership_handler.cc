@@ -28,13 +28,11 @@ bool is_copy(const auto& /*left*/, const auto& /*right*/) { return false; }
 }  // namespace
 
 OwnershipHandler::OwnershipHandler(ChainContext& context, const ChainPosition& position,
-                                   const ReplicaLog& log, Replicator& replicator,
-                                   OwnerMonitor& monitor)
+                                   const ReplicaLog& log, Replicator& replicator)
     : context_(context),
       position_(position),
       log_(log),
       replicator_(replicator),
-      monitor_(monitor),
       table_(log.get_owner_table()) {
   CATENA_CHECK(log.get_records().empty(), "volume={} commit_index={} last_index={}",
                log.get_volume(), log.get_commit_index(), log.get_last_index());
@@ -190,6 +188,7 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
   }
   if (reply.result() == OwnershipReply::HELD) {
     query_owner();
+    reply.set_owner_silence_ms(static_cast<std::uint32_t>(monitor_.get_silence() / 1ms));
     reply.set_retry_after_ms(static_cast<std::uint32_t>(monitor_.get_retry_delay() / 1ms));
   }
   reply.set_commit_index(log_.get_last_index());
@@ -257,6 +256,9 @@ OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipReques
     }
     if (state.owner.number != 0) {
       monitor_.record_wait(state, context_.loop.get_time());
+      if (request.table_version() == state.version) {
+        monitor_.inherit_silence(std::chrono::milliseconds(request.owner_silence_ms()));
+      }
       if (!monitor_.should_release(state.owner_never_expires != 0)) {
         count_probe("chain.acquisition_held");
         return OwnershipReply::HELD;

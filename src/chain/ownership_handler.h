@@ -20,10 +20,11 @@ class OwnershipHandler {
   using Request = std::variant<proto::OwnershipRequest, SessionRequest>;
 
   OwnershipHandler(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
-                   Replicator& replicator, OwnerMonitor& monitor);
+                   Replicator& replicator);
 
   // `sender` is the gateway or the member that relayed the request.
   void handle_request(NodeId sender, Request request);
+  void handle_owner_answer(const proto::OwnerQuery& answer) { monitor_.handle_answer(answer); }
   // Admits a new attachment and the queued requests, unless the log cannot take a record.
   void admit_requests();
   [[nodiscard]] bool has_queued_requests() const { return !queue_.empty() || is_attachment_due(); }
@@ -60,8 +61,8 @@ class OwnershipHandler {
   const ChainPosition& position_;
   const ReplicaLog& log_;
   Replicator& replicator_;
-  OwnerMonitor& monitor_;
 
+  OwnerMonitor monitor_;
   OwnerTable table_;
   std::list<Entry> queue_;
   std::list<Entry> executed_;  // Their replies wait for a commit.

@@ -219,8 +219,7 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
     if (member_) {
       member_->handle_volume_update();
     } else {
-      member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_,
-                                              owner_monitor_);
+      member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_);
       refusal_times_.reset();
       held_requests_.run_handlers();
     }

@@ -113,7 +113,6 @@ class Replica {
   IntervalSet reported_damaged_blocks_;
   TimePoint last_command_time_;
   GrantedLeases leases_;
-  OwnerMonitor owner_monitor_;
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.
 
   // Of the first fetch since the seal. The leader and a standby runner may choose different base

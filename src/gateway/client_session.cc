@@ -141,6 +141,7 @@ void ClientSession::send_operation(OwnershipRequest::Operation operation) {
     request.set_session_token(write_window.get_token());
     request.set_first_access_index(record.first_access_index());
     request.set_handover_index(record.handover_index());
+    request.set_owner_silence_ms(owner_silence_ms_);
     request.set_process_id(record.identity().process_id());
   } else if (operation == OwnershipRequest::RELEASE) {
     write_window.suspend();
@@ -158,6 +159,7 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
     return;
   }
   table_version_ = reply.table_version();
+  owner_silence_ms_ = reply.owner_silence_ms();
   switch (reply.result()) {
     case OwnershipReply::OK:
       finish_operation(reply);

@@ -124,6 +124,7 @@ class ClientSession {
   TimePoint open_wait_time_;
   bool may_own_ = false;
   std::uint64_t table_version_ = 0;     // Of the last reply.
+  std::uint32_t owner_silence_ms_ = 0;  // Of the last OwnershipReply.
   Timer retry_timer_;                   // Runs after HELD.
   std::optional<TimePoint> held_time_;  // Of the last HELD, while writes are held.
   Duration held_duration_{};            // Without the time in which the chain did not serve.

@@ -23,6 +23,7 @@ class OwnershipTest : public testing::Test, protected ScriptedChain {
     client.set_operation(operation);
     reply_ = send_ownership_request(client, server).value();
     client.set_table_version(reply_.table_version());
+    client.set_owner_silence_ms(reply_.owner_silence_ms());
     if (operation == OwnershipRequest::OPEN || operation == OwnershipRequest::IMPORT) {
       client.set_client_number(reply_.client_number());
     } else if (operation == OwnershipRequest::ACCESS && reply_.result() == OwnershipReply::OK) {
@@ -202,6 +203,17 @@ TEST_F(OwnershipTest, SilentOwnerExpiresAfterThirtySecondsAcrossAChainChange) {
   held_time += wait_while_held(successor, OwnershipRequest::ACQUIRE, 20s);
   EXPECT_NEAR(held_time / 1ms, OwnerMonitor::kExpiryTimeout / 1ms, 500);
   acquire_and_write(successor);
+}
+
+TEST_F(OwnershipTest, NewHeadAsksTheOwnerItselfWhateverSilenceItInherits) {
+  OwnershipRequest owner = open_client();
+  acquire_and_write(owner);
+  OwnershipRequest second = open_client();
+  second.set_owner_silence_ms(UINT32_MAX);
+  EXPECT_EQ(send(second, OwnershipRequest::ACQUIRE), OwnershipReply::HELD);
+  answer_query(OwnerQuery::ALIVE);
+  wait_while_held(second, OwnershipRequest::ACQUIRE, 20s);
+  EXPECT_EQ(reply_.result(), OwnershipReply::HELD);
 }
 
 TEST_F(OwnershipTest, LiveOwnerNeverExpires) {

@@ -86,6 +86,7 @@ SKIPPED_EPOCH_BOUNDS = Bounds(
 )
 TWO_DISK_BOUNDS = Bounds(max_epoch=2, max_disk_faults=2)
 SHORT_CHAIN_TWO_DISK_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=2)
+THREE_WRITER_BOUNDS = OwnershipBounds(max_index=11)
 DELAY_BOUNDS = OwnershipBounds(client_count=2, max_delays=1, max_restarts=1)
 OPERATOR_BOUNDS = OwnershipBounds(
     client_count=2, max_unknown_clients=1, max_attachments=1, max_handovers=1
@@ -98,7 +99,7 @@ SHORT_CHAIN_STAMP_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_fa
                                   has_stamps=1)
 
 FAST_BOUNDS: list[AnyBounds] = [
-    OwnershipBounds(),
+    THREE_WRITER_BOUNDS,
     DELAY_BOUNDS,
     OPERATOR_BOUNDS,
     OWNER_ROLLBACK_BOUNDS,
@@ -155,6 +156,7 @@ MISTAKES: dict[str, AnyBounds] = {
     "RESTART_FORGETS_ACCESS": DELAY_BOUNDS,
     "SILENT_OWNER_KEEPS_WRITING": DELAY_BOUNDS,
     "TOKEN_IS_IGNORED": DELAY_BOUNDS,
+    "TARGET_SURVIVES_THIRD_WRITER": THREE_WRITER_BOUNDS,
     "ATTACH_ONLY_RELEASES": OPERATOR_BOUNDS,
     "HANDOVER_NEVER_ENDS": OPERATOR_BOUNDS,
     "HANDOVER_WITH_UNANSWERED_WRITE": OPERATOR_BOUNDS,

@@ -15,7 +15,8 @@
  * - no outdated client writes, and none after a rollback of something that it has seen;
  * - no client writes while another one holds the volume;
  * - a write takes effect at most once, and not after a later one of its client;
- * - a client that is alone from its first access on is never refused.
+ * - a client that is alone from its first access on is never refused, unless it may be the target of
+ *   a migration whose source has lost the volume to a third client.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
  */
@@ -30,7 +31,8 @@ typedef Table {
   byte owner_token;
   byte acquire_index; /* 0 while the owner's writes are void. */
   byte last_writer;
-  byte newest_writer; /* The highest number that has written. */
+  byte min_number;      /* Every lower client but last_writer is outdated. */
+  byte released_count;  /* The client_count when last_writer last lost the volume. */
   byte first_write_index;
   byte last_write_index;
   byte window_token;
@@ -60,6 +62,9 @@ typedef Client {
   /* Known only to the monitor. */
   byte applied_number;
   bool has_read;
+  byte source;        /* Table.holder when it connected: it may be that client's migration target. */
+  bool has_met_owner; /* A client that had written has owned the volume since then. */
+  bool may_be_target; /* Another client has begun to write after that. */
   bool is_alone;
   bool has_lost_state;
   byte handover_source /* Table.writing_client + 1 while the handover is valid, or 0. */
@@ -109,7 +114,8 @@ inline copy_table(target, source) {
   target.owner_token = source.owner_token;
   target.acquire_index = source.acquire_index;
   target.last_writer = source.last_writer;
-  target.newest_writer = source.newest_writer;
+  target.min_number = source.min_number;
+  target.released_count = source.released_count;
   target.first_write_index = source.first_write_index;
   target.last_write_index = source.last_write_index;
   target.window_token = source.window_token;
@@ -135,7 +141,20 @@ inline append_table_change() {
   table.version = table.index
 }
 
+inline raise_min_number(limit) {
+  table.min_number = (limit > table.min_number -> limit : table.min_number)
+}
+
+inline end_acquisition() {
+  if
+  :: table.owner != 0 && table.owner == table.last_writer ->
+     table.released_count = table.client_count
+  :: else
+  fi
+}
+
 inline release_owner() {
+  end_acquisition();
   append_table_change();
   table.owner = 0;
   table.owner_token = 0;
@@ -168,7 +187,7 @@ inline handle_acquire(client, sent_token, known_version, access_index, known_han
      if
      :: table.last_writer != SELF.number && (false
 #ifndef MISTAKE_ORDER_IS_IGNORED
-        || table.newest_writer > SELF.number
+        || table.min_number > SELF.number
 #endif
 #ifndef MISTAKE_LAST_CLIENT_WINS
         || table.last_write_index > access_index
@@ -189,10 +208,15 @@ inline handle_acquire(client, sent_token, known_version, access_index, known_han
   :: else ->
      if
      :: result == OK ->
+        end_acquisition();
         append_table_change();
         table.owner = SELF.number;
         table.owner_token = sent_token;
         table.acquire_index = table.index;
+        FOR_CLIENTS(other) {
+          clients[other].has_met_owner = clients[other].has_met_owner ||
+              (clients[other].number != 0 && table.owner == table.last_writer)
+        }
         if
         :: SELF.handover_source != 0 -> table.holder = 0
         :: else
@@ -210,10 +234,15 @@ inline monitor_write(client, sent_number) {
   SELF.applied_number = sent_number;
   FOR_CLIENTS(other) {
     if
-    :: other < client || (other > client && clients[other].has_read) ->
+    :: other < client || (other > client && clients[other].has_read) ||
+           (clients[other].source != 0 && clients[other].source != client + 1) ->
        table.outdated_clients = table.outdated_clients | (1 << other)
     :: else
     fi;
+    clients[other].may_be_target = clients[other].may_be_target ||
+        (clients[other].has_met_owner && !clients[other].has_access &&
+         table.writing_client != client + 1);
+    clients[other].has_met_owner = clients[other].number != 0;
     if
     :: clients[other].handover_source != client + 2 -> clients[other].handover_source = 0
     :: else
@@ -237,12 +266,15 @@ inline handle_write(client, sent_token, sent_number, known_acquire_index) {
         monitor_write(client, sent_number);
         table.index++;
         if
-        :: table.last_writer != table.owner -> table.first_write_index = table.index
+        :: table.last_writer != table.owner ->
+           table.first_write_index = table.index;
+           raise_min_number(table.owner);
+#ifndef MISTAKE_TARGET_SURVIVES_THIRD_WRITER
+           raise_min_number(table.released_count + 1);
+#endif
         :: else
         fi;
         table.last_writer = table.owner;
-        table.newest_writer =
-            (table.owner > table.newest_writer -> table.owner : table.newest_writer);
         table.last_write_index = table.index;
         table.window_token = sent_token;
         table.window_number = sent_number;
@@ -261,7 +293,7 @@ inline apply_attachment() {
 #ifndef MISTAKE_ATTACH_ONLY_RELEASES
   table.client_count++;
   table.last_writer = 0;
-  table.newest_writer = table.client_count;
+  table.min_number = table.client_count;
   table.first_write_index = table.index;
   table.last_write_index = table.index;
 #endif
@@ -285,7 +317,7 @@ inline complete_access() {
   SELF.first_access_index = table.index;
   SELF.has_read = true;
   observe_index();
-  SELF.is_alone = (table.outdated_clients & (1 << client)) == 0;
+  SELF.is_alone = (table.outdated_clients & (1 << client)) == 0 && !SELF.may_be_target;
   FOR_CLIENTS(other) {
     if
     :: other != client && clients[other].number != 0 && !clients[other].has_ended ->
@@ -310,6 +342,8 @@ end:
        table.index++;
        table.client_count++;
        SELF.number = table.client_count;
+       SELF.source = table.holder;
+       SELF.has_met_owner = table.owner != 0;
        observe_index()
      }
   :: d_step { /* The client is unidentified, and may have read anything. */

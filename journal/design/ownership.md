@@ -28,7 +28,7 @@ these turned out to be avoidable.
 | Handovers | A bounded list in the table; or an index in the client's record | The index. The table only stores when the last writer began. There is no limit, no record, and nothing to end when the client exits. |
 | The order after a handover | Compare with the last writer; or with the highest number that has written | The highest. Otherwise a handover to an old client revives those between the two. |
 | The gate | Servers convert each volume when they learn of it; or the first request of version 3 does | The request. It proves that the gate is open, so nodes may learn of it in any order, and the gate's opening costs no record for a volume without a client. |
-| The owner's name | A label in the table; or the gateway and pid | The pid. A record tag has 40 bytes, and the table is written with every commit. It has 176 bytes, against 85 with one session. |
+| The owner's name | A label in the table; or the gateway and pid | The pid. A record tag has 40 bytes, and the table is written with every commit. It has 184 bytes, against 85 with one session. |
 
 ## A first access beside an owner that has ended
 
@@ -42,15 +42,28 @@ only client is refused. Asking the owner's gateway solves this unless that gatew
 | Always void the owner's writes in transit, and never ask | Simplest, but each backup job would stall production for two commits, and the writes before an `NBD_CMD_DISC` would be dropped. |
 | Ask, and void after 2 s of silence | Chosen. The owner stays the owner. If it is alive, it acquires again and resends, and its guest sees nothing. |
 
+## A third writer beside an idle migration target
+
+A test with real processes found an outdated write that the model had allowed, because its monitor knew only reads. A target carries its source's
+cache without having read anything. A third client that had connected before the target wrote after the source had left, and the target then wrote too.
+
+| Outdate a client that has made no access when | Verdict |
+|---|---|
+| a later client writes | The first rule. It misses that case. |
+| any client begins to write after its open | Stops an idle machine that is migrated twice and first writes during the second migration. |
+| a client begins to write after an owner that this one has overlapped with | Chosen. It costs one counter. Spin needs 11 records to show the case, and the first bounds had 9. |
+
+If the volume had no owner when the target connected, a third writer that connected earlier cannot be told from its source.
+
 ## Counting the 30 s
 
-The count first lived in the replica, where it outlasted a chain change but not a change of the head. One of about 300 simulated losses of a
-host missed 35 s, because a rebalance moved the head meanwhile. The waiting gateway now echoes the count, which serves any new head and
+The count first lived in the replica, where it outlasted a chain change but not a change of the head. Five of 20,000 seeds missed 35 s after the loss of a
+host; in the one that was traced, the head had moved meanwhile. The waiting gateway now echoes the count, which serves any new head and
 needs no state outside an epoch. An echo may be old, so a head takes at most 28 s from it.
 
 ## What Spin found
 
-`spec/ownership.pml` was written before the code. It finds 19 seeded mistakes, among them the rule of 0.2.1 (`LAST_CLIENT_WINS`,
+`spec/ownership.pml` was written before the code. It finds 20 seeded mistakes, among them the rule of 0.2.1 (`LAST_CLIENT_WINS`,
 `OWNER_IS_DISPLACED`) and the cause of the simulator's seeds 7300004992 and 7300364510 (`CLOSED_CLIENT_IS_RENEWED`). It found two
 holes in the rules as first written:
 

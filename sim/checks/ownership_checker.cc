@@ -35,6 +35,7 @@ void OwnershipChecker::finish_request(ClientNumber client, Tick start, Tick now,
     return;
   }
   has_acknowledged_write_ = true;
+  state.first_write_end = state.first_write_end == 0 ? now : state.first_write_end;
   for (auto& [number, other] : clients_) {
     other.is_outdated |= is_outdated_by(number, client, start);
   }
@@ -48,7 +49,7 @@ void OwnershipChecker::finish_request(ClientNumber client, Tick start, Tick now,
 
 void OwnershipChecker::renew_client(ClientNumber client) {
   Client& state = clients_.at(client);
-  state.open_end = state.access_end = 0;
+  state.open_end = state.access_end = state.first_write_end = 0;
   state.is_outdated = false;
 }
 
@@ -100,8 +101,10 @@ bool OwnershipChecker::may_be_refused(ClientNumber client) const {
   return std::ranges::any_of(clients_, [&](const auto& entry) {
     const auto& [number, other] = entry;
     const bool has_ended_before_open = other.end != 0 && other.end < state.open_start;
+    // It may have been the source of a migration.
     const bool has_ended_before_access = other.end != 0 && other.end < state.access_start &&
-                                         other.open_end != 0 && other.open_end < state.open_start;
+                                         other.first_write_end != 0 &&
+                                         other.first_write_end < state.open_start;
     return number != client && other.has_started_write &&
            (state.has_unknown_past || !(has_ended_before_open || has_ended_before_access));
   });

@@ -50,6 +50,7 @@ class OwnershipChecker {
     Tick open_end = 0;
     Tick access_start = 0;
     Tick access_end = 0;
+    Tick first_write_end = 0;
     Tick end = 0;
     Tick handover_end = 0;  // 0 again once the client has used the handover.
     int pending_handover_count = 0;

@@ -79,6 +79,27 @@ TEST_F(OwnershipTest, MigrationTargetWritesOnceItsSourceHasLeft) {
   EXPECT_EQ(wait_for_status(target, 200ms), IoStatus::kOk);
 }
 
+TEST_F(OwnershipTest, IdleMigrationTargetIsOutdatedByAThirdClientThatConnectedEarlier) {
+  start_owner();
+  Guest& third = start_guest(2);
+  Guest& target = start_guest();
+  get_owner().exit();
+  EXPECT_EQ(write_block(third), IoStatus::kOk);
+  third.exit();
+  EXPECT_EQ(write_block(target), IoStatus::kNotOwner);
+}
+
+TEST_F(OwnershipTest, IdleGuestThatFirstWritesDuringItsSecondMigrationArrives) {
+  start_owner();
+  Guest& source = start_guest(1);
+  get_owner().exit();
+  world_.run_for(1s);
+  Guest& target = start_guest(2);
+  EXPECT_EQ(write_block(source), IoStatus::kOk);
+  source.exit();
+  EXPECT_EQ(write_block(target), IoStatus::kOk);
+}
+
 TEST_F(OwnershipTest, SecondStartFailsAsSoonAsTheOwnerWrites) {
   start_owner();
   for (const std::size_t index : {1, 2}) {

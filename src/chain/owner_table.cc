@@ -9,7 +9,7 @@
 namespace catena {
 namespace {
 
-static_assert(sizeof(OwnerTable::State) == 176);
+static_assert(sizeof(OwnerTable::State) == 184);
 static_assert(std::has_unique_object_representations_v<OwnerTable::State>);
 
 proto::Writer describe_client(const OwnerTable::Client& client) {
@@ -65,6 +65,7 @@ void OwnerTable::apply(const Record& record) {
       break;
     case RecordKind::kAcquire:
       state_.version = record.index;
+      end_acquisition();
       state_.owner = {tag.number, tag.gateway, tag.process_id};
       state_.owner_token = tag.session_token;
       state_.owner_never_expires = tag.never_expires;
@@ -73,7 +74,7 @@ void OwnerTable::apply(const Record& record) {
     case RecordKind::kRelease:
       state_.version = record.index;
       if (state_.owner.number == tag.number && state_.owner.gateway == tag.gateway) {
-        release_owner();
+        end_acquisition();
       }
       break;
     case RecordKind::kVoidWrites:
@@ -134,8 +135,7 @@ void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
 
 bool OwnerTable::is_outdated(std::uint64_t client_number, LogIndex first_access_index) const {
   return state_.last_writer.number != client_number &&
-         (state_.newest_writer_number > client_number ||
-          state_.last_write_index > first_access_index);
+         (state_.min_client_number > client_number || state_.last_write_index > first_access_index);
 }
 
 std::uint64_t OwnerTable::get_imported_number(NodeId gateway, std::uint32_t client,
@@ -162,7 +162,7 @@ void OwnerTable::end_sessions(LogIndex index) {
             .version = index,
             .client_count = counters.version};
   if (counters.writer_generation != 0) {
-    state_.last_writer.number = state_.newest_writer_number = counters.writer_generation;
+    state_.last_writer.number = state_.min_client_number = counters.writer_generation;
     state_.first_write_index = state_.last_write_index = index;
   }
   if (const Session* writer = sessions_->find_writer()) {
@@ -181,9 +181,10 @@ void OwnerTable::apply_write(const Record& record) {
   state_.written_blocks += record.blocks.get_block_count();
   if (state_.last_writer.number != state_.owner.number) {
     state_.first_write_index = record.index;
+    state_.min_client_number =
+        std::max({state_.min_client_number, state_.owner.number, state_.released_client_count + 1});
   }
   state_.last_writer = state_.owner;
-  state_.newest_writer_number = std::max(state_.newest_writer_number, state_.owner.number);
   state_.last_write_index = record.index;
   state_.applied_writes.add(get_tag(record));
 }
@@ -193,14 +194,17 @@ void OwnerTable::apply_attachment(LogIndex index, const OwnerTag& tag) {
   if (state_.owner.number != 0 && state_.owner.gateway == tag.gateway) {
     return;
   }
-  release_owner();
+  end_acquisition();
   state_.version = index;
   state_.last_writer = {};
-  state_.newest_writer_number = ++state_.client_count;
+  state_.min_client_number = ++state_.client_count;
   state_.first_write_index = state_.last_write_index = index;
 }
 
-void OwnerTable::release_owner() {
+void OwnerTable::end_acquisition() {
+  if (state_.owner.number != 0 && state_.owner.number == state_.last_writer.number) {
+    state_.released_client_count = state_.client_count;
+  }
   state_.owner = {};
   state_.owner_token = 0;
   state_.owner_never_expires = 0;

@@ -39,8 +39,11 @@ class OwnerTable {
 
     // An attachment counts as a write of a new client that is nobody.
     Client last_writer;
-    std::uint64_t newest_writer_number = 0;  // Only a handover makes it differ from last_writer's.
-    LogIndex first_write_index = 0;          // Of last_writer, since another client wrote.
+    std::uint64_t min_client_number = 0;  // Every lower client but last_writer is outdated.
+    // The client_count when last_writer's last acquisition ended. Each of those clients may be the
+    // target of its migration, so the first write of another client outdates them.
+    std::uint64_t released_client_count = 0;
+    LogIndex first_write_index = 0;  // Of last_writer, since another client wrote.
     LogIndex last_write_index = 0;
     AppliedWrites applied_writes;  // Of the last token that has written. A release keeps them.
 
@@ -81,8 +84,7 @@ class OwnerTable {
   // The remaining functions require that the sessions have ended.
 
   [[nodiscard]] const State& get_state() const { return state_; }
-  // Returns whether another client has connected later and written, or has written after this one
-  // began to read.
+  // Returns whether the client may have a view of the volume that another client has overwritten.
   [[nodiscard]] bool is_outdated(std::uint64_t client_number, LogIndex first_access_index) const;
   // Returns whether no other client has begun to write after `handover_index`, which may be 0.
   [[nodiscard]] bool is_handover_valid(LogIndex handover_index) const {
@@ -96,7 +98,7 @@ class OwnerTable {
   void end_sessions(LogIndex index);
   void apply_write(const Record& record);
   void apply_attachment(LogIndex index, const OwnerTag& tag);
-  void release_owner();
+  void end_acquisition();
   [[nodiscard]] proto::Writer describe_owner() const;
 
   std::optional<SessionTable> sessions_{std::in_place};

@@ -91,12 +91,13 @@ void OwnershipHandler::append(Record record) {
   table_.apply(record);
   if (const OwnerTable::State& state = table_.get_state(); table_.find_sessions() == nullptr) {
     CATENA_CHECK((state.owner.number != 0 || state.acquire_index == 0) &&
-                     state.last_writer.number <= state.newest_writer_number &&
-                     std::max(state.owner.number, state.newest_writer_number) <= state.client_count,
-                 "volume={} index={} owner={} acquire_index={} last_writer={} newest_writer={} "
+                     state.last_writer.number <= state.min_client_number &&
+                     state.min_client_number <= state.client_count + 1 &&
+                     state.owner.number <= state.client_count,
+                 "volume={} index={} owner={} acquire_index={} last_writer={} min_client_number={} "
                  "client_count={}",
                  position_.volume, record.index, state.owner.number, state.acquire_index,
-                 state.last_writer.number, state.newest_writer_number, state.client_count);
+                 state.last_writer.number, state.min_client_number, state.client_count);
   }
   replicator_.append(std::move(record));
 }

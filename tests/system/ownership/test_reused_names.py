@@ -11,7 +11,7 @@ from metadata_support import (rebuild_metadata_store, replace_metadata_store, re
                               save_metadata_store)
 from ownership_support import (LOCAL_LISTENERS, assert_owner_unaffected, create_volume, get_address,
                                get_arguments, isolate_gateway, make_server, restart_gateway,
-                               start_writer, wait_until_attached)
+                               start_writer, wait_until_attached, wait_until_serving)
 from packet_filter import end_partition
 from socket_proxy import SocketProxy
 
@@ -160,6 +160,7 @@ def test_name_is_not_reused_while_the_deleted_chain_may_work(start_cluster):
 
 def test_process_that_started_the_cluster_opens_a_plain_name_after_a_rebuild(cluster):
     cluster.run_command("volume", "create", "other", "--size", "8M")
+    wait_until_serving(cluster)  # The store that is lost next has the age of the first volume.
     lose_metadata(cluster)
     create_volume(cluster)
     assert NbdClient(get_arguments(cluster, is_pinned=False)).read_data(0) == make_block("\0")

@@ -85,7 +85,7 @@ A head of 0.2.1 takes every new session for the newest. An unidentified connecti
 guessed about that is gone, so it gets no session and its writes fail until the gate opens. At the gate every session is imported at once, not at
 its next write: otherwise an idle machine would keep version 2 alive for the next release.
 
-A client that a rollback has stopped still sends `RELEASE`. Its number may have been assigned again, but a release decides only who may try to write. Without it,
+A client that a rollback has stopped still sends `RELEASE`. It does not if another client of its gateway has got the same number: each gateway restart released that one. Without the release,
 a machine that has long exited would stay the owner in `volume show` and block the deletion.
 
 ## Naming the owner

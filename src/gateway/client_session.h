@@ -51,6 +51,9 @@ class ClientSession {
   void request_handover(HandoverCallback callback);
   // From now on the client neither reads nor writes.
   void mark_rolled_back();
+  // For a rolled-back client whose number the chain has given to another, which it must not
+  // release.
+  void skip_release() { may_own_ = false; }
   void handle_deletion();
 
   void handle_reply(const proto::OwnershipReply& reply);

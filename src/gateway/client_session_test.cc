@@ -285,6 +285,23 @@ TEST_F(ClientSessionTest, RollbackBeforeTheFirstAccessStopsTheClientOfARestarted
   EXPECT_EQ(read_block(*attach_volume()), IoStatus::kRolledBack);
 }
 
+TEST_F(ClientSessionTest, RolledBackClientDoesNotReleaseTheSuccessorThatHasItsNumber) {
+  attach_as_owner().reset();
+  roll_back(0);
+  run_for(1ms);
+  reply_to(take_ownership_request(OwnershipRequest::RELEASE));
+  commit_index_ = 0;
+  identity_ = make_identity("successor");
+  attach_as_owner().reset();
+  ASSERT_THAT(client_store_.records, SizeIs(2));
+  ASSERT_EQ(client_store_.records.begin()->second.client_number(),
+            client_store_.records.rbegin()->second.client_number());
+
+  restart_gateway();
+  run_for(1s);
+  EXPECT_THAT(take_ownership_requests(), IsEmpty());
+}
+
 TEST_F(ClientSessionTest, RecordedLossStopsTheClientsOfEarlierEpochs) {
   const auto attachment = attach_as_owner();
   roll_back(commit_index_);

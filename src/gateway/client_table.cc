@@ -248,6 +248,10 @@ bool ClientTable::pass_to_fork(ClientSession& session) {
 
 void ClientTable::update_sessions() {
   for (ClientSession& session : sessions_) {
+    if (session.record.is_rolled_back() &&
+        find_numbered_client(session.record.client_number()) != nullptr) {
+      session.skip_release();
+    }
     session.advance();
     if (is_removable(session) && !removal_timer_.is_running()) {
       removal_timer_.start(0ns, [this] { remove_sessions(); });

@@ -33,6 +33,7 @@ The problem, each option with its numbers, and the choice.
 - [deployment-changes](design/deployment-changes.md): Changing a running deployment
 - [discarded-history](design/discarded-history.md): Discarded history must not return
 - [disk-io](design/disk-io.md): Disk requests
+- [distinct-id-types](design/distinct-id-types.md): Distinct types for volume ids, epochs and log indexes
 - [distributed-drill](design/distributed-drill.md): The drill on separate machines
 - [etcd-packed-log](design/etcd-packed-log.md): One etcd value per commit
 - [etcd-store](design/etcd-store.md): The metadata store on etcd
@@ -217,6 +218,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [late-and-false-verdicts](bugs/late-and-false-verdicts.md): Open: late verdicts on a hang, and verdicts on healthy servers
 - [late-deadline-warning](bugs/late-deadline-warning.md): The status reported a missed heal deadline only afterwards
 - [late-etcd-founders-wait-for-each-other](bugs/late-etcd-founders-wait-for-each-other.md): Two late founders of five etcd members waited for each other
+- [late-link-report](bugs/late-link-report.md): A late report confirmed the failure of a congested link
 - [late-session](bugs/late-session.md): A killed client overwrote the virtual machine that replaced it
 - [leader-host-restart](bugs/leader-host-restart.md): Restarting the leader's host stalled the guests of its servers
 - [leader-with-faulty-links](bugs/leader-with-faulty-links.md): A leader with faulty links stalled failovers

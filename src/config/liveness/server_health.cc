@@ -244,9 +244,11 @@ void ServerHealth::handle_link_failure(NodeId reporter, NodeId peer) {
   link.last_report_time = now;
   link.last_reporter = reporter;
   // A peer that has crashed answers no probe either, and sends no further heartbeat. After a
-  // zone-wide silence, a connection may stay in exponential backoff for as long again.
+  // zone-wide silence, a connection may stay in exponential backoff for as long again. In a
+  // congested zone, the report may be as late as a heartbeat.
+  const Duration confirmation_delay = timeout + (2 * get_noise_delay()) + heartbeat_delay_;
   if (link.confirmation_time >= link.first_report_time ||
-      second.heartbeat_time > link.first_report_time + timeout + (2 * get_noise_delay())) {
+      second.heartbeat_time > link.first_report_time + confirmation_delay) {
     link.confirmation_time = now;
   }
   second.link_failures[reporter] = link;

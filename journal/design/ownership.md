@@ -89,6 +89,9 @@ Three clients with three writes, a delayed request and a restart exceed 12 GB: 6
 The oracle sees only what guests see, so each event is an interval, and a client can be neither provably outdated nor provably alone.
 Seeds 7300072328 and 7300218180 of 0.2.1 came from a connection time that the simulator had left at 0. No such time exists any more.
 
+It found that two attaches in one outage of the chain collapse into the later one, which changes nothing if the owner is on its gateway, while both
+commands reported success. The earlier command now fails.
+
 Three scripted tests changed their result with the new timing. With 20 other seeds each, they also failed before the change:
 
 | Test | Failures of 20 before | Cause |

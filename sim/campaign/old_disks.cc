@@ -22,7 +22,7 @@ constexpr Duration kSettlingDelay = 3s;
 class OldDiskCheck {
  public:
   OldDiskCheck(Cluster& cluster, Workload& workload) : cluster_(cluster), workload_(workload) {
-    workload_.create_volume(kBlockCount, {gateway_}, {});
+    workload_.create_volume(kBlockCount, {gateway_}, {.restart_share = 0.3});
     workload_.wait_until_idle("liveness of volume creation");
   }
 

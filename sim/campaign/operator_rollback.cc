@@ -20,7 +20,8 @@ constexpr Duration kRetryInterval = 500ms;
 class OperatorRollback {
  public:
   OperatorRollback(Cluster& cluster, Workload& workload) : cluster_(cluster), workload_(workload) {
-    workload_.create_volume(kBlockCount, {cluster_.list_nodes(Role::kGateway).front()}, {});
+    workload_.create_volume(kBlockCount, {cluster_.list_nodes(Role::kGateway).front()},
+                            {.restart_share = 0.3});
     workload_.wait_until_idle("liveness of volume creation");
     write_blocks();
     wait_until_healthy(cluster_);

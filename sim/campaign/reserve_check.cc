@@ -70,8 +70,8 @@ class ReserveCheck {
     block_count_ = options.capacity_blocks * random_.draw_between(76, 86) / 100 / kCopyCount /
                    volumes_per_server;
     for (std::uint64_t index = 0; index < options.server_count * volumes_per_server; ++index) {
-      workload_.create_volume(block_count_, {make_node_id(Role::kGateway, index % 2)}, {},
-                              {IoStatus::kNoSpace});
+      workload_.create_volume(block_count_, {make_node_id(Role::kGateway, index % 2)},
+                              {.restart_share = 0.3}, {IoStatus::kNoSpace});
       workload_.wait_until_idle("liveness of volume creation");
     }
     for (Guest& guest : workload_.get_guests()) {

@@ -316,8 +316,10 @@ bool Guest::is_explained(Tick tick, Interval sectors, IoStatus status) const {
     case IoStatus::kDamaged:
       return volume_.checker.may_meet_lost_block(tick, sectors);
     case IoStatus::kRolledBack:
-      return record != nullptr && (record->data_loss().epoch() > start_epoch_ ||
-                                   (has_had_session_ && !record->rollbacks().empty()));
+      // The config store may have lost that record since.
+      return last_status_ == status ||
+             (record != nullptr && (record->data_loss().epoch() > start_epoch_ ||
+                                    (has_had_session_ && !record->rollbacks().empty())));
     default:
       return status == IoStatus::kOk;
   }

@@ -296,6 +296,23 @@ TEST_F(OwnershipTest, AttachOfTheOwnersGatewayChangesNothing) {
   EXPECT_EQ(write_block(get_owner()), IoStatus::kOk);
 }
 
+TEST_F(OwnershipTest, AttachThatAnotherOneSupersedesDoesNotReportSuccess) {
+  start_owner();
+  stop_servers();
+  std::map<NodeId, bool> results;
+  for (const NodeId gateway : {kSecondGateway, kFirstGateway}) {
+    submit_admin_request(
+        *cluster_,
+        parse_admin_request(fmt::format("attach_volume {{ name: 'v1' gateway: '{}' }}", gateway)),
+        [&results, gateway](const auto& response) { results[gateway] = response.has_value(); });
+    world_.run_for(200ms);
+  }
+  start_servers();
+  ASSERT_TRUE(world_.run_until([&] { return results.size() == 2; }, 60s));
+  EXPECT_FALSE(results[kSecondGateway]);
+  EXPECT_EQ(write_block(get_owner(), 20s), IoStatus::kOk);
+}
+
 TEST_F(OwnershipTest, HandoverLetsATargetThatHasReadTakeTheVolume) {
   start_owner();
   Guest& target = start_guest();

@@ -329,8 +329,16 @@ Result<AdminOperation> attach_volume(const AdminContext& context, const std::str
         allocate_sequence(context.catalog, record, spec.attachment_sequence()));
   });
   const auto is_attached =
-      [&context, &zone, sequence = volume->record.volume().spec().attachment_sequence(),
+      [&context, gateway, sequence = volume->record.volume().spec().attachment_sequence(),
        start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
+    // The head applies only the latest attachment, which may leave the owner in place.
+    if (const proto::VolumeSpec& spec = current.record.volume().spec();
+        NodeId{spec.attached_gateway()} != gateway &&
+        std::ranges::count(current.replicas, sequence, &ReplicaState::attachment_sequence) == 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume {} was attached to {} meanwhile; see `catena volume show`",
+                        quote_text(spec.name()), NodeId{spec.attached_gateway()});
+    }
     if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
           return replica.attachment_sequence >= sequence;
         })) {

@@ -44,7 +44,8 @@ a whole move, or for the end of a fault, where it used to be paused. It resends 
 
 **A wait without an end.** At first a planned move counted as leaving. In one simulated seed the leader reported a move for minutes without
 starting it, and single writes waited up to 110 s for their `ENOSPC`. A move now counts once its destination has joined the chain. Why
-that move never started was not traced.
+that move never started was not traced. Likewise, a temporary member at first counted unless its volume was marked as blocked. The
+absence of a mark is no evidence, although no seed showed an endless wait from it. It now counts only while its volume awaits a server or has a copy that fits.
 
 ## Fewer needless moves
 

@@ -46,7 +46,8 @@ wait for one slow disk are now refused and resent, where they used to queue.
 which have their own limit.
 
 **Why the simulator missed it.** It measured no memory. `RequestMonitor` now counts the live copies of each delivered write through their
-reference counts, and the replies to each read. Half of the seeds run with a bound of 320 KiB.
+reference counts, and the replies to each read. Half of the seeds run with a bound of 704 KiB. They first had 320 KiB, and one seed in 9,000 with
+full disks failed: a 256 KiB write never fitted beside what two stalled volumes were allowed to keep. That minimum is now asserted.
 
 **Tests.** `sim/cluster/request_memory_test.cc`, `test_stalled_server_memory.py`, and the mutations `resent_write_queued_again` and
 `resent_read_fetched_again`.

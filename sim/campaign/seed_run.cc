@@ -67,7 +67,7 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
                       .max_merge_member_count = random.draw_choice({2UL, 3UL, kMaxMemberCount})};
   }
   options.limits.max_request_bytes =
-      random.draw_choice({320 * kKiB, options.limits.max_request_bytes});
+      random.draw_choice({RequestMemory::kMinBoundBytes, options.limits.max_request_bytes});
   return seed_options.checks_reserve ? draw_reserve_options(random, options) : options;
 }
 

@@ -26,7 +26,12 @@ class RequestMemory {
   // Releases its bytes when it is destroyed.
   using Reservation = std::unique_ptr<RequestMemory, Releaser>;
 
-  explicit RequestMemory(std::uint64_t max_bytes) : max_bytes_(max_bytes) {}
+  // With less, the largest request would not fit beside the half that stalled volumes may keep.
+  static constexpr std::size_t kMinBoundBytes = 704 << 10;
+
+  explicit RequestMemory(std::uint64_t max_bytes) : max_bytes_(max_bytes) {
+    CATENA_CHECK(max_bytes >= kMinBoundBytes, "max_bytes={}", max_bytes);
+  }
   RequestMemory(const RequestMemory&) = delete;
   RequestMemory& operator=(const RequestMemory&) = delete;
   ~RequestMemory() { CATENA_CHECK(used_bytes_ == 0, "used_bytes={}", used_bytes_); }

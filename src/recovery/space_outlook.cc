@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "recovery/planner.h"
+
 namespace catena::recovery {
 namespace {
 
@@ -24,6 +26,17 @@ bool is_move_pending(const Volume& volume, const Replica& replica) {
   return destination == nullptr || !destination->is_member();
 }
 
+// Whether a server of the volume is in its hold-down, or a copy of it has the space to finish.
+bool is_regaining_copies(const Zone& zone, const Volume& volume) {
+  if (volume.copy_count == 0) {
+    return false;
+  }
+  const VolumePlan plan = plan_volume(zone, volume);
+  return !plan.awaited.empty() || std::ranges::any_of(plan.backfills, [&](const Replica* replica) {
+    return zone.get_server(replica->server).get_headroom(kSpaceReservePercent) > 0;
+  });
+}
+
 }  // namespace
 
 std::uint64_t count_leaving_bytes(const Zone& zone, const Server& server) {
@@ -32,7 +45,7 @@ std::uint64_t count_leaving_bytes(const Zone& zone, const Server& server) {
     const Volume& volume = *zone.find_volume(id);
     const Replica& replica = *volume.find_replica(server.index);
     if ((replica.is_departing(zone.now) && !is_move_pending(volume, replica)) ||
-        (replica.is_temporary && volume.copy_count > 0 && !volume.is_new_copy_blocked)) {
+        (replica.is_temporary && is_regaining_copies(zone, volume))) {
       bytes += replica.used_bytes;
     }
   }

@@ -10,7 +10,7 @@
 namespace catena::recovery {
 
 // Returns the bytes on `server` that recovery will free: those of replicas whose moves have started
-// or that are being deleted, and of temporary members whose volumes can regain their copies.
+// or that are being deleted, and of temporary members whose volumes are regaining their copies.
 std::uint64_t count_leaving_bytes(const Zone& zone, const Server& server);
 
 // Decides whether a write that finds a server full should wait or fail. ENOSPC pauses a VM until an

@@ -13,4 +13,10 @@ for a continuation of the confirmed failure.
 
 **Result.** The test passes with its seed, and with 99 of the seeds 1 to 100. The remaining failure, seed 89, was not traced.
 
+**Still open.** A later commit made the test fail in another way. A link worked for 3 s after its confirmed failure, and congestion then
+silenced it for just over a second. The leader counts a report within four failure timeouts of the last as the same failure, so that one
+report evicted a server. It starts again from zero only if a stall report in between shows the link working, and no chain on that link
+had stalled. A reporter that says how long the peer has been silent would tell the two apart. That was not built, so any change of the order
+of messages fails this test with a chance of about 1%.
+
 **Test.** `SilentPeerIsProbedForAsLongAsItCountsAsUnreachable`.

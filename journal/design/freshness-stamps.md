@@ -101,6 +101,10 @@ runs, and no process survives. Any system acts alike in both, and in the first i
 The only way out is a durable record outside the chain before each acknowledgement. That is a fourth member, to whose disk the same argument applies, and a config
 outage would stall every write. The window can be made shorter, but not empty, and it lasts for as long as chains serve without the config service.
 
+One part of this case is a defect, and not covered by the proof. If all three members start on copies from the window, `ChangeCoordinator::reconcile` counts the
+log as proven and records no `Rollback`. A current disk that returns later is therefore neither reported nor emptied. Recording a `Rollback` whenever no witness kept
+running should close it, at the cost of one for each volume after every power loss of the zone.
+
 **A forced rebuild after a disk loss.** Let a chain move from A, B, C to C, D without A and B learning of it. C is missing, D has a new disk, and the store
 is lost. The reachable disks are those of a zone in which the chain never moved, and D was replaced for no reason. Refusing there is the rule for a single missing server, above.
 

@@ -27,18 +27,22 @@ def read_first_character(cluster):
     return character
 
 
-def write_two_versions(cluster):
+def write_two_versions(cluster, has_config_outage=False):
     """Writes "A", saves an image of each member's store, and writes "B". Returns the chain."""
     cluster.run_command("volume", "create", "v", "--size", "4M")
     chain = cluster.get_chain("v")
     client = cluster.connect_client("v")
     client.write_blocks("A", 0, BLOCK_COUNT)
+    if has_config_outage:
+        wait_for_stamps(cluster)
+        cluster.kill(*CONFIG_NODES)
     time.sleep(1.5)  # An idle store confirms its last log group.
     for server in chain:
         copy_store(cluster.get_store_path(server), cluster.directory / f"old-{server}")
     client.write_blocks("B", 0, BLOCK_COUNT)
     client.close_connection()
-    wait_for_stamps(cluster)
+    if not has_config_outage:
+        wait_for_stamps(cluster)
     return chain
 
 
@@ -124,6 +128,32 @@ def test_three_old_disks_wait_for_an_original_one(cluster):
     assert cluster.wait_for_health(), cluster.explain_volume("v")
     assert read_first_character(cluster) == "B"
     assert cluster.run_json("volume", "show", "v")["data_loss"] == ""
+
+
+@pytest.mark.parametrize("blank_disk_count", [0, 1], ids=["three_old", "two_old_one_blank"])
+@pytest.mark.open_bug("three_old")
+def test_old_disks_in_the_window_lose_writes_and_a_current_disk_reports_it(cluster,
+                                                                           blank_disk_count):
+    """The first case of "What no system can prevent" in docs/guarantees.md. The images and "B" date
+    from a config outage, so no stamp separates them, and the gateways restart."""
+    *_, returning_member = chain = write_two_versions(cluster, has_config_outage=True)
+    cluster.kill(*chain, "gateway-1", "gateway-2")
+    copy_store(cluster.get_store_path(returning_member), cluster.directory / "original")
+    for server in chain:
+        restore_old_image(cluster, server)
+    if blank_disk_count:
+        shutil.rmtree(cluster.get_store_path(returning_member).parent)
+    cluster.start(*CONFIG_NODES, *chain, "gateway-1", "gateway-2")
+    assert cluster.wait_for_health(), cluster.explain_volume("v")
+    assert read_first_character(cluster) == "A"
+    assert cluster.run_json("volume", "show", "v")["data_loss"] == ""
+
+    cluster.kill(returning_member)
+    copy_store(cluster.directory / "original", cluster.get_store_path(returning_member))
+    cluster.start(returning_member)
+    assert wait_until(lambda: cluster.run_json("volume", "show", "v")["data_loss"],
+                      30), describe_outcome(cluster, chain)
+    assert read_first_character(cluster) == "A"
 
 
 @pytest.mark.parametrize("are_disks_old", [True, False], ids=["old_disks", "control"])

@@ -59,6 +59,14 @@ copies before temporary members had filled their servers.
 - A chain change can no longer store uncommitted records on a former temporary member inside the reserve, so such a volume waits.
 - Under a leader of 0.2.1, an account is filled only by a grant.
 
+## Open: one block inside the reserve
+
+On `1eed15b4`, `catena_sim --reserve` fails for seeds 900272 and 900442, with 476 of 500 blocks used where 475 are allowed. About 4,000 other
+seeds of that kind passed on that commit and the ones before it. In both, the server grew by 12 blocks at once, while guests overwrote
+replicas that were being copied. The likely cause, which was not confirmed: a busy replica's size includes the blocks that it has just
+overwritten, so the peak deducts those from the account once, and the last missing blocks pass for the tenant's. An exact count of the blocks
+that each commit allocates would end that. The check was left as strict as it was, and there is no scripted test yet.
+
 **Why the simulator missed it.** It checked the reserve only for backfill, and its full disks were filled by guests' new blocks, which
 hide what recovery adds.
 

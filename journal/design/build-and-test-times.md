@@ -3,7 +3,7 @@
 **Problem.** `make test` took 25 minutes on 32 cores, and there was no shorter check. It ran four phases in turn: lint, unit tests,
 integration tests and regression tests. The first two need processors, and the last two mostly wait.
 
-All figures here are from a 32-core virtual machine that other builds kept at a load of 20 to 90. Processor times are therefore
+All figures here are from a 32-core virtual machine that other builds kept at a load of 20 to 150. Processor times are therefore
 comparable, and elapsed times are upper bounds.
 
 ## Where the time went
@@ -29,6 +29,21 @@ comparable, and elapsed times are upper bounds.
 
 Version 22 has 19 checks that version 19 lacks. Six of them objected to deliberate code, such as fixed random seeds, and are off. One
 old check found a useless `std::move` that it had missed.
+
+## Result
+
+| Run | Elapsed | Load |
+|---|---|---|
+| `make check JOBS=12` with nothing to compile | 62 s, and 183 s of processor time | 93 to 125 |
+| `make check JOBS=12` after a rebase that changed common headers | 5 to 6 minutes, mostly compiling | 70 to 90 |
+| `make test`, with the build of 0.2.1 and a partly filled compiler cache | 15 min 53 s | About 130 |
+| `make test` again, after 23 further commits | 9 min 10 s | About 130 |
+
+The longest phase is the isolated tests, with 470 to 490 s. Neither run of `make test` installed packages. In the first 26 tests failed,
+and in the second one test and one seed.
+
+The precompiled header makes GCC 12 print a few false warnings from library headers (`-Warray-bounds`, `-Wstringop-overread` and
+`-Wmaybe-uninitialized`). They remain, because turning those off would also hide true ones.
 
 ## What did not help
 

@@ -93,6 +93,7 @@ Measurements and reviews of the whole system.
 - [drills-at-d712349](reports/drills-at-d712349.md): The drills on one machine at `d712349`
 - [independent-check](reports/independent-check.md): An independent check of the promises
 - [long-checks](reports/long-checks.md): Results of the checks that `make test` does not run
+- [ownership-on-real-processes](reports/ownership-on-real-processes.md): An attempt to break ownership on real processes
 - [performance-limits](reports/performance-limits.md): What bounds the missed targets
 - [review-of-changed-checks](reports/review-of-changed-checks.md): Review of changed checks
 - [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release

@@ -109,7 +109,8 @@ class VirtualMachine(GuestConsole):
 
         self.call_monitor("migrate", uri=f"unix:{target.directory}/migration")
         wait_until(is_complete, "the migration has completed")
-        wait_until(lambda: target.call_monitor("query-status")["running"], "the target runs")
+        wait_until(lambda: target.call_monitor("query-status")["status"] != "inmigrate",
+                   "the target has resumed")
         self.quit()
 
     def quit(self) -> None:

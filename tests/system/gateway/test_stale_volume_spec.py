@@ -1,6 +1,4 @@
 """The read-only flag and a resize apply to a gateway that cannot reach the config service."""
-import time
-
 import pytest
 
 from harness import BLOCK_SIZE, HELD_REQUEST_TIMEOUT, make_block, wait_until
@@ -22,7 +20,6 @@ def test_write_fails_after_read_only_update(cluster, is_partitioned):
         partition_from_config(cluster, "gateway-1")
     if not cluster.try_command("volume", "update", "v", "--read-only"):
         return
-    time.sleep(15)
     is_acknowledged = machine.try_write("X", HELD_REQUEST_TIMEOUT)
     character = chr(cluster.connect_client("v", "gateway-2").read_data(0)[0])
     assert (is_acknowledged, character) == (False, "O"), "the read-only volume was written"
@@ -53,7 +50,6 @@ def test_export_contains_whole_resized_volume(cluster, is_partitioned):
     client = cluster.connect_client("v", "gateway-1")
     client.write_data(make_block("N"), 24 * MIB // BLOCK_SIZE)
     client.close_connection()
-    time.sleep(5)
     if cluster.try_command(*export_arguments):
         assert image_path.stat().st_size == 32 * MIB, "the export succeeded, but is truncated"
         assert image_path.read_bytes()[24 * MIB:][:BLOCK_SIZE] == make_block("N")

@@ -1,8 +1,10 @@
 """Linux guests with ext4 and the default arguments keep their files, with no Catena command."""
+import json
+
 import pytest
 
-from cluster import wait_until
-from guest_files import start_file_writer, verify_file_system, wait_for_writes
+from cluster import run_program, wait_until
+from guest_files import check_files, start_file_writer, verify_file_system, wait_for_writes
 from guest_image import get_kernel
 from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY, CONFIG_NODES
 from ownership_support import (get_arguments, get_socket_uri, isolate_gateway, restart_gateway,
@@ -149,3 +151,29 @@ def test_guest_migrates_between_and_within_hosts(cluster, start_guest):
         guest = target
         wait_for_writes(guest)
     verify_file_system(guest, get_socket_uri(cluster))
+
+
+@pytest.mark.parametrize("is_handover_late", [False, True], ids=["before", "after_the_pause"])
+def test_guest_with_qcow2_migrates_with_a_handover(cluster, start_guest, is_handover_late):
+    """The target reads the image's metadata at its start."""
+    def get_qcow2_arguments(gateway):
+        arguments = get_arguments(cluster, gateway=gateway)
+        options = json.loads(arguments[1])
+        arguments[1] = json.dumps(
+            {"driver": "qcow2", "node-name": options.pop("node-name"), "file": options})
+        return arguments
+
+    run_program("qemu-img", "create", "-f", "qcow2", get_socket_uri(cluster), "64M")
+    guest = start_guest(get_qcow2_arguments("gateway-1"))
+    start_file_writer(guest)
+    target = start_guest(get_qcow2_arguments("gateway-2"), is_migration_target=True)
+    if not is_handover_late:
+        cluster.run_command("volume", "handover", "v", "gateway-2")
+    wait_for_writes(guest)
+    guest.migrate_to(target)
+    if is_handover_late:
+        wait_until_paused(target)
+        cluster.run_command("volume", "handover", "v", "gateway-2")
+        target.call_monitor("cont")
+    wait_for_writes(target)
+    check_files(target)

@@ -84,6 +84,16 @@ def test_migration_target_writes_once_the_source_has_ended(cluster, owner, gatew
     assert target.wait_for_write(IO_TIMEOUT) and target.read_character() == "C", target.output
 
 
+def test_idle_migration_target_never_writes_after_a_third_client(cluster, owner):
+    """The third client has connected before the target, and writes before its first access."""
+    third_vm = cluster.start_vm("v")
+    target = cluster.start_vm("v", "gateway-2")
+    owner.quit_process()
+    third_vm.write_block("C")
+    third_vm.quit_process()
+    assert_outdated(target)
+
+
 def test_only_one_of_several_held_clients_acquires_the_volume(cluster, owner):
     machines = [start_reader(cluster, gateway=f"gateway-{index}") for index in (1, 1, 2, 2)]
     for machine, character in zip(machines, "ABCD"):

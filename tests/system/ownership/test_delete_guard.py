@@ -1,6 +1,7 @@
 """`volume delete` without --force refuses a volume that a running VM uses."""
 import pytest
 
+import harness
 from cluster import wait_until
 from metadata_support import (rebuild_metadata_store, replace_metadata_store, require_server_count,
                               save_metadata_store)
@@ -55,6 +56,18 @@ def test_volume_stays_attached_to_a_vm_that_has_only_read(cluster, event):
     assert_owner_unaffected(machine)
     machine.quit_process()
     wait_until(lambda: cluster.try_command("volume", "delete", "v"), "v is detached")
+
+
+@pytest.mark.open_bug
+def test_new_leader_keeps_the_volume_of_a_reader_whose_gateway_is_down(cluster):
+    create_volume(cluster)
+    start_writer(cluster, "N").quit_process()
+    start_reader(cluster)
+    cluster.kill("gateway-1")
+    leader = cluster.run_json("status")["config"]["leader"]
+    cluster.kill(leader)
+    cluster.start(leader)
+    assert not harness.wait_until(lambda: cluster.try_command("volume", "delete", "v"), 60)
 
 
 def test_outdated_vm_does_not_hide_the_idle_owner(cluster):

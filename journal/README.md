@@ -190,6 +190,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [gap-limit-on-a-new-disk](bugs/gap-limit-on-a-new-disk.md): A new copy went again and again to a server that refused it
 - [gap-limit](bugs/gap-limit.md): A replica forgot writes beyond 64 gaps
 - [gateway-lost-in-rebuild](bugs/gateway-lost-in-rebuild.md): After a rebuild, `status` missed a gateway that was down
+- [gateway-restart-before-verification](bugs/gateway-restart-before-verification.md): An export failed if the gateway restarted just before its verification
 - [gateway-waits-after-a-slow-start](bugs/gateway-waits-after-a-slow-start.md): A gateway did not reach the first leader for seconds
 - [half-open-connection](bugs/half-open-connection.md): A reset of one end of a TLS connection changed who may write
 - [head-restart-in-partition](bugs/head-restart-in-partition.md): The newest client was fenced after its head had restarted

@@ -56,6 +56,15 @@ Result<std::string> get_volume_image_name(const ClusterConfig& cluster, const Im
   return "json:" + image.dump();
 }
 
+// Makes qemu-img wait for a gateway that restarts between two steps of a command. The first step
+// does not, so that a stopped gateway is reported at once.
+std::string add_open_timeout(const std::string& volume_image_name) {
+  constexpr std::string_view kPrefix = "json:";
+  auto image = nlohmann::ordered_json::parse(volume_image_name.substr(kPrefix.size()));
+  image["file"]["open-timeout"] = kCopyReconnectDelaySeconds;
+  return std::string(kPrefix) + image.dump();
+}
+
 Status copy_image(std::vector<std::string> arguments, std::uint64_t size_bytes,
                   const ImageOptions& options) {
   ProgressBar progress(size_bytes, options.is_progress_visible);
@@ -121,10 +130,10 @@ Status fill_volume(const ClusterConfig& cluster, const ImageOptions& options,
   CATENA_RETURN_IF_ERROR(copy_image({"-n", "-W", "--target-is-zero", "-f", format, "-O", "raw",
                                      get_image_name(path, format), destination},
                                     image_size, options));
-  const Status status =
-      has_sparse_comparison(format) || is_block_file(path)
-          ? compare_image(path, format, destination, image_size, options, modified)
-          : Status();
+  const Status status = has_sparse_comparison(format) || is_block_file(path)
+                            ? compare_image(path, format, add_open_timeout(destination), image_size,
+                                            options, modified)
+                            : Status();
   if (get_file_version(path) != inspected_version) {
     return make_error(ErrorCode::kFailedPrecondition, "{}", modified);
   }
@@ -315,7 +324,8 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
     std::error_code ignored;
     std::filesystem::remove_all(directory, ignored);
   };
-  CATENA_RETURN_IF_ERROR(write_consistent_image(client, volume, source, temporary_path, options));
+  CATENA_RETURN_IF_ERROR(
+      write_consistent_image(client, volume, add_open_timeout(source), temporary_path, options));
   // A client may have attached during the copy.
   CATENA_RETURN_IF_ERROR(get_exportable_volume(client, options));
   CATENA_RETURN_IF_ERROR(options.is_forced ? rename_file_durably(temporary_path, path)

@@ -1,5 +1,6 @@
 """Imports of other programs' images, and copies during ordinary operations."""
 import os
+import shutil
 import struct
 import subprocess
 import time
@@ -52,6 +53,38 @@ def test_export_outlasts_gateway_restart(cluster, command):
     assert process.returncode == 0, error
     is_equal = path.read_bytes() == data
     assert is_equal
+
+
+@pytest.mark.parametrize("command", ["export", "import"])
+def test_verification_waits_for_a_restarting_gateway(cluster, command):
+    """A wrapper of qemu-img holds the comparison until the gateway has stopped."""
+    directory = cluster.directory / "wrapper"
+    directory.mkdir()
+    (directory / "qemu-img").write_text(f"""#!/bin/sh
+case " $* " in *" compare "*)
+  touch {directory}/reached
+  until [ -e {directory}/released ]; do sleep 0.05; done
+esac
+exec {shutil.which("qemu-img")} "$@"
+""")
+    (directory / "qemu-img").chmod(0o755)
+    path = cluster.directory / "disk.raw"
+    if command == "export":
+        cluster.run_command("volume", "create", "v", "--size", "1M")
+    else:
+        path.write_bytes(os.urandom(1 << 20))
+    process = subprocess.Popen(
+        [cluster.binary, "volume", command, "v", path], text=True, stderr=subprocess.PIPE,
+        env={**cluster.environment, "PATH": f"{directory}:{os.environ['PATH']}"})
+    cluster.exit_stack.callback(process.kill)
+    cluster.exit_stack.callback((directory / "released").touch)
+    require_condition(wait_until((directory / "reached").exists, 60), "no comparison has begun")
+    cluster.stop("gateway-1")
+    (directory / "released").touch()
+    assert not wait_until(lambda: process.poll() is not None, 2), process.stderr.read()
+    cluster.start("gateway-1")
+    error = process.communicate(timeout=100)[1]
+    assert process.returncode == 0, error
 
 
 @pytest.mark.loop_device

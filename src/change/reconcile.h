@@ -31,6 +31,7 @@ struct Participant {
   // is not gone, because it may work at the next start.
   bool is_disk_lost = false;
   bool is_removed = false;  // Its disk counts as lost only because of `server remove`.
+  bool is_skipped = false;  // Two fresh witnesses need not wait for its report.
   Confirmation confirmation = Confirmation::kNone;
   bool is_divergent = false;  // Its report describes a history that the volume has discarded.
   std::optional<proto::SealReport> report;

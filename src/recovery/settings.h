@@ -22,6 +22,11 @@ struct RecoverySettings {
   Duration replace_delay = 10min;
   Duration correlated_replace_delay = 60min;
   Duration single_copy_delay = 3min;
+  // Skips a server that is unreachable for this long, as `catena server skip` does, so that a site
+  // resumes after a power loss without an operator. It is off (0) because two very recent copies of
+  // disks pass for fresh. Turn it on where disks are never restored from copies
+  // (journal/design/server-skip.md).
+  Duration skip_delay = 0s;
   Duration scrub_interval = 14 * 24h;  // 0 disables the periodic scrub.
 
   std::uint64_t max_chain_changes = 4096;  // In flight, to chains without waiting I/O.

@@ -81,6 +81,18 @@ inline bool is_disk_lost(const ServerState& server, std::uint64_t disk_id) {
   return is_disk_gone(server, disk_id) || server.heartbeat.is_disk_failed();
 }
 
+// Returns whether the leader has yet to hear the current process of `server`.
+inline bool is_unknown(const ServerState& server) { return server.liveness == Liveness::kUnknown; }
+inline bool is_reachable(const ServerState& server) {
+  return server.liveness == Liveness::kReachable;
+}
+inline bool is_unreachable(const ServerState& server) {
+  return server.liveness == Liveness::kUnreachable;
+}
+// Returns whether observers other than the leader have confirmed a lag or a failure of `server`.
+inline bool is_suspected(const ServerState& server) { return server.is_slow; }
+inline bool is_held_down(const ServerState& server) { return server.is_held_down; }
+
 // Returns whether the leader can send `server` commands and expect reports.
 inline bool is_commandable(const ServerState& server) {
   return server.liveness == Liveness::kReachable && !is_disk_lost(server, server.record.disk_id());

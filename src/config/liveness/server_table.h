@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <span>
 
 #include "config/catalog/catalog.h"
 #include "config/liveness/server_state.h"
@@ -18,6 +19,10 @@ class HealthListener {
   virtual void handle_server_update(const ServerState& server) = 0;
   // As handle_server_update, and its chains may have to change.
   virtual void handle_server_change(const ServerState& server) = 0;
+  // `servers`, in ascending order, are all that one verdict has found silent. Each is unreachable,
+  // and handle_server_change follows for each. `is_confirmed` says that gateways or other servers
+  // have lost them too.
+  virtual void handle_outage(std::span<const NodeId> /*servers*/, bool /*is_confirmed*/) {}
 };
 
 // The state that the parts of ServerHealth share.

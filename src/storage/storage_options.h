@@ -20,6 +20,7 @@ struct StorageOptions {
   Duration failure_timeout = 1s;
   bool forward_after_sync = false;  // See StorageSettings.
   ReplicaLimits limits;
+  std::string device;  // The path of the block device or store file, for the operator.
 };
 
 }  // namespace catena

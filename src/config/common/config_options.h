@@ -28,6 +28,8 @@ struct ConfigOptions {
   std::uint64_t known_revision = 0;
   // Gets the revision of each commit, unless the store is marked as rolled back.
   std::function<void(std::uint64_t)> revision_callback = [](std::uint64_t) {};
+  // Runs after the committed API tokens may have changed.
+  std::function<void()> tokens_callback = [] {};
   // Returns the Unix time in seconds. It is only displayed, never used for a decision.
   std::function<double()> get_unix_time = [] { return 0.0; };
 };

@@ -29,7 +29,7 @@ void serve_log_request(Transport& transport, NodeId sender, const LogRequest& re
   OwnerTable::Encoding encoding;
   std::vector<std::byte> body;
   append_bytes(body, log.get_owner_table().encode(encoding));
-  const LogReply reply{request.volume, request.epoch, body.size()};
+  const LogReply reply{request.volume, request.epoch, static_cast<std::uint32_t>(body.size())};
   for (const Record& record : log.get_records()) {
     if (record.index > request.last_index || body.size() > kMaxReplySize) {
       break;

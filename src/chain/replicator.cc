@@ -402,7 +402,7 @@ void Replicator::send_commit(bool is_urgent) {
                 .credit_limit = credit_.get_limit(),
                 .credit_round = credit_round_,
                 .probe_number = probe_number_,
-                .may_allocate = static_cast<std::uint16_t>(may_allocate()),
+                .may_allocate = static_cast<std::uint8_t>(may_allocate()),
                 .is_urgent = static_cast<std::uint8_t>(is_urgent),
                 .is_space_expected = static_cast<std::uint8_t>(is_space_expected())};
   if (successor_state_) {

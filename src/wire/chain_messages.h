@@ -40,7 +40,8 @@ struct Commit {
   std::uint32_t credit_round = 0;
   std::uint32_t probe_number = 0;
   std::uint32_t resend_count = 0;  // Of the Progress that revealed `resend_index`.
-  std::uint16_t may_allocate = 0;  // 0 if a member is full, so that only overwrites are admitted.
+  std::uint8_t may_allocate = 0;   // 0 if a member is full, so that only overwrites are admitted.
+  std::uint8_t refuses_trims = 0;  // 1 if a member's layers have no space for more tombstones.
   std::uint8_t is_urgent = 0;      // 1 if the receiver must pass it on without delay.
   // 1 if a member is full and each such member expects space. Set only with `is_urgent`, of which
   // version 0.2.1 takes it for a part.
@@ -81,11 +82,13 @@ struct LogRequest {
 };
 static_assert(sizeof(LogRequest) == 40);
 
-// Followed by `state_size` bytes of owner table and by as many records as fit a bounded size.
+// Followed by `state_size` bytes of owner table, by `table_size` bytes of snapshot table, and by as
+// many records as fit a bounded size.
 struct LogReply {
   VolumeId volume = 0;
   Epoch epoch = 0;
-  std::uint64_t state_size = 0;
+  std::uint32_t state_size = 0;
+  std::uint32_t table_size = 0;  // 0 if the volume has never had a snapshot or a parent.
 };
 static_assert(sizeof(LogReply) == 24);
 

@@ -22,6 +22,11 @@ enum class Operation : std::uint32_t {
   kWrite = 1,
   // Any number of whole blocks. No payload.
   kZero = 2,
+  // Whole blocks of a clone's parent, with a payload as for kWrite. Each is stored only if the
+  // clone
+  // has a parent and has neither written nor trimmed that block, so no read changes its result. It
+  // needs no ownership, ignores `acquire_index`, and may be repeated. The head answers.
+  kFill = 5,
 };
 
 enum class ReplyStatus : std::uint32_t {
@@ -51,6 +56,11 @@ enum class ReplyStatus : std::uint32_t {
   // Request of version 2: the format gate is open, and the volume has no sessions any more. Import
   // the session, acquire the volume with the same token and resend the write with the same number.
   kFormatChanged = 10,
+  // Read: the volume has no snapshot with an id of the ReadView. Final.
+  kNoSnapshot = 11,
+  // Sub-block write: the rest of the block is the parent's. Final; send Operation::kFill for the
+  // block, and then the write as a new request.
+  kNeedsParent = 12,
 };
 
 // May be sent to any member, which relays it to the head. Resending is safe: a request is applied
@@ -103,6 +113,9 @@ static_assert(sizeof(WriteReply) == 72);
 enum class ReadKind : std::uint32_t {
   kData = 0,        // At most kMaxTransferBlockCount blocks.
   kAllocation = 1,  // Any number of blocks.
+  // The rest needs a ReadView.
+  kChanges = 2,        // Like kAllocation, for the blocks that were written or trimmed.
+  kSnapshotTable = 3,  // The payload is the committed proto::SnapshotTable. Ask for one block.
 };
 
 // May be sent to any full member. Needs no ownership.
@@ -117,6 +130,14 @@ struct ReadRequest {
   std::uint64_t client_id = 0;  // Random; identifies one gateway process's handle of the volume.
 };
 static_assert(sizeof(ReadRequest) == 56);
+
+// May follow a ReadRequest. A volume with a parent answers a request without it with kInvalid.
+struct ReadView {
+  std::uint64_t snapshot_id = 0;  // 0 for the live volume.
+  // For kChanges: an earlier snapshot, or 0 for everything that the view does not inherit.
+  std::uint64_t since_snapshot_id = 0;
+};
+static_assert(sizeof(ReadView) == 16);
 
 // The `max_interval_count` of a request whose reply is preceded by MessageType::kChainUpdate.
 inline constexpr std::uint32_t kRecordQuery = 0xFFFF'FFFF;
@@ -134,6 +155,14 @@ struct ReadReply {
   std::uint8_t reserved = 0;
 };
 static_assert(sizeof(ReadReply) == 40);
+
+// Between a ReadReply with kOk and its payload, if the request had a ReadView.
+struct ViewReply {
+  // For kData, bit i is set if block `first_block + i` is the parent's. It is zero in the payload.
+  std::uint64_t unwritten_mask = 0;
+  std::uint64_t has_parent = 0;  // 1 if the view has one.
+};
+static_assert(sizeof(ViewReply) == 16);
 
 // From the config leader to a gateway, on Lane::kBulk, once a member of `epoch` is sealed. The
 // client echoes it, and from then on discards the data in read replies of `epoch` and earlier ones.

@@ -47,6 +47,8 @@ enum class MessageType : std::uint16_t {
   kRegistrationReply = 35,  // proto::RegistrationReply
   kServerCommands = 36,     // proto::ServerCommands
   kServerReports = 37,      // proto::ServerReports
+  kSnapshotRequest = 46,    // proto::SnapshotRequest
+  kSnapshotReport = 47,     // proto::SnapshotReport
 
   // Gateway or operator, and config service.
   kGatewayRequest = 48,        // proto::GatewayRequest

@@ -65,6 +65,11 @@ enum class MessageType : std::uint16_t {
   kHealthReport = 57,  // proto::HealthReport
   kHealthPolicy = 58,  // proto::HealthPolicy
 
+  // Exclusions.
+  kExclusionNotice = 120,   // proto::ExclusionNotice, from the leader to a gateway
+  kExclusionRequest = 121,  // ExclusionRequest, from a gateway to a survivor
+  kExclusionRefusal = 122,  // The same, returned
+
   // Between config replicas.
   kConfigPeer = 64,  // Defined by the config service.
 };

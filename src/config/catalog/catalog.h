@@ -162,6 +162,10 @@ class Catalog {
   void erase_gateway(NodeId id) { committer_.erase(make_gateway_key(id)); }
   void write_stamps(const proto::StampsRecord& record);
   void erase_stamps() { committer_.erase(std::string(kStampsKey)); }
+  void write_exclusion(const proto::ExclusionRecord& record) {
+    committer_.write(std::string(kExclusionKey), record);
+  }
+  void erase_exclusion() { committer_.erase(std::string(kExclusionKey)); }
   void write_usage(const admin::TenantUsage& usage);
   void write_request(std::string_view name, const proto::RequestRecord& record);
   void erase_request(std::string_view name) { committer_.erase(make_request_key(name)); }

@@ -23,6 +23,9 @@ struct ConfigOptions {
   Duration lease_duration = 400ms;     // Of the storage servers.
   double certificate_expiry_time = 0;  // Unix time, of its certificate or CA; 0 if it has none.
   ReplicaLimits limits;
+  // Servers that fail together are excluded if they hold this many replicas. The leader changes
+  // fewer chains itself within 0.1 s. The simulator lowers it.
+  std::uint64_t min_excluded_replica_count = 2048;
   Format max_format = kMaxFormat;  // The simulator lowers it to keep the format gate closed.
   // The highest revision that an earlier process of this replica has passed to `revision_callback`.
   std::uint64_t known_revision = 0;

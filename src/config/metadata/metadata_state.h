@@ -24,6 +24,7 @@ namespace catena {
 
 inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr std::string_view kStampsKey = "stamps";
+inline constexpr std::string_view kExclusionKey = "exclusion";
 inline constexpr std::string_view kTenantPrefix = "tenant/";
 
 std::string make_server_key(NodeId server);
@@ -70,6 +71,8 @@ class MetadataState {
   // Of the servers that may hold replicas.
   [[nodiscard]] const IntervalSet& get_server_numbers() const { return server_numbers_; }
   [[nodiscard]] const proto::StampsRecord& get_stamps() const { return stamps_; }
+  // Its epoch is 0 if there is none.
+  [[nodiscard]] const proto::ExclusionRecord& get_exclusion() const { return exclusion_; }
   [[nodiscard]] const auto& get_id_ranges() const { return id_ranges_; }
   [[nodiscard]] const auto& get_tenants() const { return tenants_; }
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
@@ -104,6 +107,7 @@ class MetadataState {
   std::map<NodeId, proto::ServerRecord> servers_;
   IntervalSet server_numbers_;
   proto::StampsRecord stamps_;
+  proto::ExclusionRecord exclusion_;
   std::map<VolumeId, proto::IdRangeRecord> id_ranges_;  // By the first id.
   std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
   std::map<std::string, proto::RevocationRecord> revocations_;

@@ -7,13 +7,16 @@
 #include <cstdlib>
 #include <memory>
 
+#include "admin/snapshot_commands.h"
 #include "base/assign_or_return.h"
 #include "base/block.h"
 #include "base/file.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/image_file.h"
+#include "cli/incremental_export.h"
 #include "cli/progress_bar.h"
+#include "cli/qcow2_writer.h"
 #include "cli/qemu_img.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
@@ -35,13 +38,14 @@ struct ImageOptions {
   std::string format;
   std::string gateway;
   std::string tenant;
+  std::string older_snapshot;
+  std::string backing_file;
   std::uint64_t size_bytes = 0;
   bool is_forced = false;
   bool is_progress_visible = isatty(STDERR_FILENO) == 1;
 };
 
-Result<std::string> get_volume_image_name(const ClusterConfig& cluster, const ImageOptions& options,
-                                          const std::string& export_name) {
+Result<NbdServer> find_server(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const GatewayEndpoint gateway, find_gateway(cluster, options.gateway));
   CATENA_ASSIGN_OR_RETURN(const NbdServer server, get_local_server(gateway));
   if (!server.socket_path.empty() && access(server.socket_path.c_str(), W_OK) != 0) {
@@ -51,6 +55,12 @@ Result<std::string> get_volume_image_name(const ClusterConfig& cluster, const Im
   if (!server.socket_path.empty()) {
     CATENA_RETURN_IF_ERROR(check_socket_owner(cluster, gateway));
   }
+  return server;
+}
+
+Result<std::string> get_volume_image_name(const ClusterConfig& cluster, const ImageOptions& options,
+                                          const std::string& export_name) {
+  CATENA_ASSIGN_OR_RETURN(const NbdServer server, find_server(cluster, options));
   const nlohmann::ordered_json image = {
       {"file", make_nbd_options(server, export_name, kCopyReconnectDelaySeconds)}};
   return "json:" + image.dump();
@@ -303,17 +313,9 @@ Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volu
   return {};
 }
 
-Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
-  CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path,
-                          follow_symlinks(std::filesystem::absolute(options.file)));
-  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
-  CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_exportable_volume(client, options));
-  CATENA_RETURN_IF_ERROR(check_output_file(path, options));
-  CATENA_ASSIGN_OR_RETURN(
-      const std::string source,
-      get_volume_image_name(cluster, options, format_export_name(volume.name(), volume.id())));
-  CATENA_RETURN_IF_ERROR(check_exported_size(source, volume));
-
+// Gives the file its name only once `write_content` has written all of it.
+Status write_output_file(const std::filesystem::path& path, const ImageOptions& options,
+                         const std::function<Status(const std::filesystem::path&)>& write_content) {
   // A vmdk file records its own name, so the temporary file has the final one.
   std::string directory = path.string() + ".partial-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) {
@@ -324,13 +326,130 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
     std::error_code ignored;
     std::filesystem::remove_all(directory, ignored);
   };
+  CATENA_RETURN_IF_ERROR(write_content(temporary_path));
+  return options.is_forced ? rename_file_durably(temporary_path, path)
+                           : rename_to_new_file_durably(temporary_path, path);
+}
+
+Result<const admin::SnapshotInfo*> find_intact_snapshot(const admin::SnapshotList& list,
+                                                        const SnapshotName& name) {
+  CATENA_ASSIGN_OR_RETURN(const admin::SnapshotInfo* snapshot, find_listed_snapshot(list, name));
+  if (snapshot->state() != "available") {
+    return make_error(ErrorCode::kFailedPrecondition, "a salvage has lost writes of snapshot {}",
+                      format_snapshot_name(name.volume, name.snapshot));
+  }
+  return snapshot;
+}
+
+Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
+  CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path,
+                          follow_symlinks(std::filesystem::absolute(options.file)));
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_exportable_volume(client, options));
+  CATENA_RETURN_IF_ERROR(check_output_file(path, options));
+  CATENA_ASSIGN_OR_RETURN(
+      const std::string source,
+      get_volume_image_name(cluster, options, format_export_name(volume.name(), volume.id())));
+  CATENA_RETURN_IF_ERROR(check_exported_size(source, volume));
   CATENA_RETURN_IF_ERROR(
-      write_consistent_image(client, volume, add_open_timeout(source), temporary_path, options));
-  // A client may have attached during the copy.
-  CATENA_RETURN_IF_ERROR(get_exportable_volume(client, options));
-  CATENA_RETURN_IF_ERROR(options.is_forced ? rename_file_durably(temporary_path, path)
-                                           : rename_to_new_file_durably(temporary_path, path));
+      write_output_file(path, options, [&](const std::filesystem::path& temporary_path) -> Status {
+        CATENA_RETURN_IF_ERROR(write_consistent_image(client, volume, add_open_timeout(source),
+                                                      temporary_path, options));
+        // A client may have attached during the copy.
+        CATENA_RETURN_IF_ERROR(get_exportable_volume(client, options));
+        return {};
+      }));
   fmt::print("Exported volume {} to {}\n", options.volume, options.file);
+  return {};
+}
+
+Status check_incremental_options(const std::filesystem::path& path, const ImageOptions& options) {
+  if (const std::string format = get_image_format(options.file, options.format);
+      format != "qcow2" && (format != "raw" || !options.format.empty())) {
+    return make_error(ErrorCode::kInvalidArgument, "--since writes qcow2, not {}", format);
+  }
+  if (options.backing_file.empty()) {
+    return {};
+  }
+  if (options.backing_file.size() > Qcow2Writer::kMaxBackingNameSize) {
+    return make_error(ErrorCode::kInvalidArgument, "--backing has {} bytes, and the limit is {}",
+                      options.backing_file.size(), Qcow2Writer::kMaxBackingNameSize);
+  }
+  // QEMU resolves a relative name from the overlay's directory.
+  const std::filesystem::path backing_path = path.parent_path() / options.backing_file;
+  if (std::error_code ignored;
+      !exists(backing_path, ignored) || equivalent(backing_path, path, ignored)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--backing names '{}', expected an existing file other than FILE",
+                      backing_path.string());
+  }
+  return {};
+}
+
+Status export_changes(const ClusterConfig& cluster, const ImageOptions& options,
+                      const std::filesystem::path& path, const admin::SnapshotInfo& older,
+                      const admin::SnapshotInfo& newer) {
+  CATENA_RETURN_IF_ERROR(check_incremental_options(path, options));
+  CATENA_ASSIGN_OR_RETURN(const NbdServer server, find_server(cluster, options));
+  CATENA_ASSIGN_OR_RETURN(const SocketAddress address, server.resolve_address());
+  // A raw image may hold any header, so only the name selects the format.
+  const IncrementalExport source{address,
+                                 older,
+                                 newer,
+                                 options.backing_file,
+                                 get_image_format(options.backing_file, ""),
+                                 std::chrono::seconds(kCopyReconnectDelaySeconds)};
+  std::uint64_t byte_count = 0;
+  CATENA_RETURN_IF_ERROR(
+      write_output_file(path, options, [&](const std::filesystem::path& temporary_path) -> Status {
+        ProgressBar progress(newer.size_bytes(), options.is_progress_visible);
+        CATENA_RETURN_IF_ERROR(write_file(temporary_path, "", kSecretFileMode));
+        CATENA_ASSIGN_OR_RETURN(byte_count,
+                                write_incremental_image(source, temporary_path, progress));
+        return {};
+      }));
+  fmt::print("Exported {} that changed between {} and {} to {}\n", format_size(byte_count),
+             older.name(), options.volume, options.file);
+  if (options.backing_file.empty()) {
+    fmt::print("Chain it to the image of {} with `qemu-img rebase -u -b OLDER_FILE -F FORMAT`\n",
+               older.name());
+  }
+  return {};
+}
+
+Status export_snapshot(const ClusterConfig& cluster, const ImageOptions& options) {
+  CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path,
+                          follow_symlinks(std::filesystem::absolute(options.file)));
+  CATENA_RETURN_IF_ERROR(check_output_file(path, options));
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  CATENA_ASSIGN_OR_RETURN(const SnapshotName name, parse_snapshot_argument(options.volume));
+  CATENA_ASSIGN_OR_RETURN(const admin::SnapshotList list, list_snapshots(client, name.volume));
+  CATENA_ASSIGN_OR_RETURN(const admin::SnapshotInfo* snapshot, find_intact_snapshot(list, name));
+  if (!options.older_snapshot.empty()) {
+    const SnapshotName older_name = is_snapshot_name(options.older_snapshot)
+                                        ? parse_snapshot_name(options.older_snapshot)
+                                        : SnapshotName{name.volume, options.older_snapshot};
+    CATENA_ASSIGN_OR_RETURN(const admin::SnapshotInfo* older,
+                            find_intact_snapshot(list, older_name));
+    const auto get_position = [&](const admin::SnapshotInfo* entry) {
+      return std::ranges::find(list.snapshots(), entry->id(), &admin::SnapshotInfo::id);
+    };
+    if (get_position(older) >= get_position(snapshot)) {
+      return make_error(ErrorCode::kInvalidArgument, "--since {} is not older than {}",
+                        older->name(), options.volume);
+    }
+    return export_changes(cluster, options, path, *older, *snapshot);
+  }
+  CATENA_ASSIGN_OR_RETURN(const std::string source,
+                          get_volume_image_name(cluster, options, get_pinned_name(*snapshot)));
+  CATENA_RETURN_IF_ERROR(run_qemu_img({"info", "-f", "raw", source}));
+  CATENA_RETURN_IF_ERROR(
+      write_output_file(path, options, [&](const std::filesystem::path& temporary_path) {
+        return write_verified_image(add_open_timeout(source), temporary_path,
+                                    get_image_format(options.file, options.format),
+                                    snapshot->size_bytes(), options);
+      }));
+  fmt::print("Exported snapshot {} to {}\n", options.volume, options.file);
   return {};
 }
 
@@ -339,7 +458,7 @@ CLI::App& add_image_command(CLI::App& group, const std::string& name,
                             const std::shared_ptr<ImageOptions>& options,
                             Status (*action)(const ClusterConfig&, const ImageOptions&)) {
   CLI::App& command = *group.add_subcommand(name, description);
-  command.add_option("NAME", options->volume, "The volume")->required();
+  command.add_option(group.get_name() == "volume" ? "NAME" : "VOLUME@NAME", options->volume, "The " + group.get_name())->required();
   command.add_option("FILE", options->file, "The image")->required();
   command.add_option("--format", options->format,
                      "raw, qcow2, vdi, vhdx, vmdk, ...; default by extension, else raw");
@@ -365,6 +484,20 @@ void add_image_commands(CLI::App& program) {
   add_size_option(import_command, "--size", options->size_bytes, "Default: the image's size");
   add_image_command(group, "export", "Copy a volume to a disk image", options, export_image)
       .add_flag("--force", options->is_forced, "Also if FILE exists or the volume is attached");
+  CLI::App& snapshot_command =
+      add_image_command(get_command_group(program, "snapshot", ""), "export",
+                        "Copy a snapshot, or what has changed in it, to a disk image", options,
+                        export_snapshot);
+  snapshot_command.add_flag("--force", options->is_forced, "Also if FILE exists");
+  CLI::Option* since = snapshot_command
+      .add_option("--since", options->older_snapshot,
+                  "Write only what has changed since this snapshot, as a qcow2 overlay")
+      ->type_name("OLDER_NAME");
+  snapshot_command
+      .add_option("--backing", options->backing_file,
+                  "The image of OLDER_NAME, relative to the directory of FILE")
+      ->type_name("OLDER_FILE")
+      ->needs(since);
 }
 
 }  // namespace catena

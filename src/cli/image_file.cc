@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "cli/image_bytes.h"
 #include "cli/image_truncation.h"
+#include "cli/qcow2_writer.h"
 #include "cli/qemu_img.h"
 
 namespace catena {
@@ -145,6 +146,12 @@ Result<std::uint64_t> inspect_image(const std::filesystem::path& path, const std
                       "'{}' is a differencing VHD: merge it with its parent first", path.string());
   }
   CATENA_RETURN_IF_ERROR(check_self_contained(image, path));
+  if (expected_format == "qcow2" && is_unchained_overlay(file)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' holds only the changes since an earlier snapshot: chain it with "
+                      "`qemu-img rebase -u`, and flatten it with `qemu-img convert`",
+                      path.string());
+  }
   if (const Status status =
           expected_format == "raw" ? Status() : check_complete(file, path, expected_format);
       !status) {

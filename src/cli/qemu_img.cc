@@ -75,6 +75,8 @@ void forward_termination_signals() {
   }
 }
 
+bool is_termination_requested() { return is_interrupted; }
+
 Result<QemuImgOutput> capture_qemu_img(const std::vector<std::string>& arguments,
                                        ProgressBar* progress) {
   std::string command_line = "echo $$; exec 2>&1 setpriv --pdeathsig KILL qemu-img";

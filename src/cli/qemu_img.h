@@ -21,6 +21,7 @@ std::string get_image_name(const std::filesystem::path& path, const std::string&
 // later ones, so that the caller can clean up. A signal that is ignored, as by nohup, stays
 // ignored.
 void forward_termination_signals();
+bool is_termination_requested();
 
 // Runs qemu-img, which ends with this process. Fails only if it did not exit by itself.
 Result<QemuImgOutput> capture_qemu_img(const std::vector<std::string>& arguments,

@@ -44,6 +44,14 @@ Result<GatewayEndpoint> find_gateway(const ClusterConfig& cluster, const std::st
   return make_error(ErrorCode::kNotFound, "unknown gateway '{}'", id);
 }
 
+Result<SocketAddress> NbdServer::resolve_address() const {
+  if (!socket_path.empty()) {
+    return SocketAddress::from_unix_path(socket_path);
+  }
+  return SocketAddress::parse_tcp(host.contains(':') ? fmt::format("[{}]:{}", host, port)
+                                                     : fmt::format("{}:{}", host, port));
+}
+
 Result<NbdServer> get_local_server(const GatewayEndpoint& gateway) {
   if (!gateway.nbd_socket.empty()) {
     return NbdServer{.socket_path = gateway.nbd_socket};

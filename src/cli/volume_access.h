@@ -5,6 +5,7 @@
 
 #include "admin/admin_client.h"
 #include "base/error.h"
+#include "io/socket.h"
 #include "settings/cluster_config.h"
 
 // How QEMU's programs reach a volume.
@@ -21,6 +22,7 @@ struct NbdServer {
   std::string port;
 
   static Result<NbdServer> from_address(const std::string& address);
+  [[nodiscard]] Result<SocketAddress> resolve_address() const;
 };
 
 // Gateways of different clusters have the same socket path. Fails unless the one on this host is

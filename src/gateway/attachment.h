@@ -27,6 +27,8 @@ enum class IoStatus : std::uint8_t {
   kDamaged,  // Every full copy of a block is damaged.
   kDeleted,
   kRolledBack,  // The volume has lost writes since the client opened it.
+  kNoParent,    // The range is inherited from a snapshot that no longer exists.
+  kNeedsParent,  // Only inside the gateway. See ReplyStatus.
 };
 
 enum class Access : std::uint8_t { kRead, kWrite };
@@ -40,8 +42,12 @@ struct IoResult {
   // `examined_length` bytes, which is at least one sector. The rest of those bytes read as zero.
   std::vector<Interval> allocated;
   std::uint64_t examined_length = 0;
-  // kNotOwner: names the other client, and the command that helps.
+  std::vector<Interval> changed;  // For a caller that joins query_changes with query_allocation.
+  // kNotOwner: names the other client, and the command that helps. Optional for other failures.
   std::string cause;
+  // Only inside the gateway: the bytes of a read that are the parent's, and whether there is one.
+  IntervalSet inherited;
+  bool has_parent = false;
 };
 
 // One client's connection to a volume. Requests complete in any order, never inside the call that
@@ -87,6 +93,14 @@ class Attachment {
   // A `max_range_count` other than 0 ends the query after that many allocated ranges.
   virtual void query_allocation(std::uint64_t offset, std::uint64_t length,
                                 std::uint32_t max_range_count, Completion completion) = 0;
+  // Like query_allocation, for the ranges that may differ from those of an earlier snapshot. Only
+  // the attachment of a snapshot implements it.
+  virtual void query_changes(std::uint64_t since_snapshot_id, std::uint64_t /*offset*/,
+                             std::uint64_t /*length*/, std::uint32_t /*max_range_count*/,
+                             Completion /*completion*/) {
+    CATENA_CHECK(false, "volume={} is asked for its changes since snapshot={}", get_spec().id(),
+                 since_snapshot_id);
+  }
 
   // Disconnects cleanly; no request may follow. `callback` runs once every request has completed,
   // and may destroy the attachment. If this was the client's last attachment, its session ends.

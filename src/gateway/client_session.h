@@ -10,6 +10,8 @@
 
 namespace catena {
 
+struct CloneWrite;
+
 // A committed state of a volume's log.
 using CommitPosition = std::pair<Epoch, LogIndex>;
 
@@ -89,6 +91,7 @@ class ClientSession {
   WriteWindow write_window;
   GuestRequestList waiting_writes;  // The first request may have fragments in the window.
   GuestRequestList waiting_reads;   // Until can_read.
+  std::shared_ptr<std::list<CloneWrite>> clone_writes;  // See CloneAttachment.
 
   // These belong to the ClientTable.
   std::size_t connection_count = 0;

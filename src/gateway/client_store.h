@@ -41,7 +41,7 @@ class ClientStore {
   virtual bool may_have_client(VolumeId volume, std::uint64_t client_number) = 0;
   // Returns the chain that an earlier gateway process has saved, if any.
   virtual std::optional<proto::Volume> load_volume(VolumeId volume) = 0;
-  // Saves `volume` in the background. It is erased with the last record of its clients.
+  // Saves `volume` in the background. It is kept while it or a descendant has a client's record.
   virtual void save_volume(const proto::Volume& volume) = 0;
   // Returns the highest format that an earlier gateway process has saved.
   virtual Format load_zone_format() = 0;

@@ -5,6 +5,10 @@
 
 #include "base/block.h"
 #include "base/probe.h"
+#include "gateway/clone_attachment.h"
+#include "gateway/flatten_step.h"
+#include "gateway/parent_reader.h"
+#include "gateway/snapshot_attachment.h"
 #include "gateway/volume_attachment.h"
 #include "gateway/volume_client.h"
 #include "wire/codec.h"
@@ -41,6 +45,8 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
                [this](const proto::HealthReport& report) { config_.report_health(report); }),
       context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this, options.shard_count),
+      parents_(std::make_unique<ParentReaders>(
+          loop, context_.zeroes, std::bind_front(&Gateway::get_client_by_id, this))),
       progress_timer_(loop),
       eviction_timer_(loop),
       connection_timer_(loop) {
@@ -78,61 +84,93 @@ void Gateway::restore_sessions() {
   }
 }
 
-void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& identity,
-                          LookupCallback callback) {
-  look_up_volume(name, identity, context_.loop.get_time() + kLookupTimeout, std::move(callback));
+// Its record comes with the subscription, or until then from the ClientStore.
+VolumeClient& Gateway::get_client_by_id(VolumeId volume) {
+  if (VolumeClient* client = find_client(volume)) {
+    return *client;
+  }
+  proto::Volume record;
+  record.mutable_spec()->set_id(volume);
+  VolumeClient& client = add_client(context_.client_store.load_volume(volume).value_or(record));
+  client.mark_restored();
+  return client;
 }
 
-void Gateway::look_up_volume(const std::string& name, const proto::ClientIdentity& identity,
-                             TimePoint deadline, LookupCallback callback) {
-  const bool is_cached = find_named_client(name, identity) != nullptr;
+void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& identity,
+                          LookupCallback callback) {
+  const TimePoint deadline = context_.loop.get_time() + kLookupTimeout;
+  if (is_snapshot_name(name)) {
+    find_snapshot(name, identity, deadline, std::move(callback));
+  } else {
+    look_up_volume({name, identity, deadline}, std::move(callback));
+  }
+}
+
+void Gateway::list_earlier_snapshots(const std::string& name, const proto::ClientIdentity& identity,
+                                     ListCallback callback) {
+  const auto select_specs = [](const std::vector<SnapshotExport>& snapshots) {
+    std::vector<proto::VolumeSpec> specs;
+    std::transform(snapshots.begin(), snapshots.end() - 1, std::back_inserter(specs),
+                   std::mem_fn(&SnapshotExport::spec));
+    return specs;
+  };
+  look_up_snapshot(name, identity, context_.loop.get_time() + kLookupTimeout,
+                   [select_specs, callback = std::move(callback)](
+                       const Result<std::vector<SnapshotExport>>& snapshots) mutable {
+                     callback(snapshots.transform(select_specs));
+                   });
+}
+
+void Gateway::look_up_volume(const Lookup& lookup, LookupCallback callback) {
+  const bool is_cached = find_named_client(lookup.name, lookup.identity) != nullptr;
   config_.look_up_volume(
-      name, identity.tenant(), is_cached ? kCachedLookupTimeout : kConfigTimeout,
-      [this, name, identity, deadline, callback = std::move(callback)](Status status) mutable {
-        VolumeClient* client = find_named_client(name, identity);
-        const bool is_bound = find_bound_client(name, identity) != nullptr;
+      lookup.name, lookup.identity.tenant(), is_cached ? kCachedLookupTimeout : kConfigTimeout,
+      [this, lookup, callback = std::move(callback)](Status status) mutable {
+        VolumeClient* client = find_named_client(lookup.name, lookup.identity);
+        const bool is_bound = find_bound_client(lookup.name, lookup.identity) != nullptr;
         if (!status && (client == nullptr || (!is_bound && !is_retryable(status)))) {
           callback(std::unexpected(std::move(status).error()));
         } else if (client == nullptr) {
           callback(make_error(ErrorCode::kNotFound, "volume is deleted"));
         } else if (const proto::VolumeSpec& spec = client->get_spec();
-                   !is_bound && needs_pinned_name(spec, identity)) {
+                   !is_bound && !lookup.accepts_plain_name &&
+                   needs_pinned_name(spec, lookup.identity)) {
           count_probe("gateway.plain_name_refused");
           callback(make_error(
               ErrorCode::kFailedPrecondition,
               "this client may expect a deleted volume of that name; open the pinned name '{}'",
               format_export_name(spec.name(), spec.id())));
-        } else if (client->is_deleted()) {
-          callback(client->get_clients().describe_volume(identity));
+        } else if (client->is_deleted_for_guests()) {
+          callback(client->get_clients().describe_volume(lookup.identity));
         } else {
-          confirm_volume(*client, name, identity, deadline, std::move(callback));
+          confirm_volume(*client, lookup, std::move(callback));
         }
       });
 }
 
 // An answer of the chain confirms the size. It also confirms a cached name, which is not reused
-// while the chain of its previous volume works.
-void Gateway::confirm_volume(VolumeClient& client, const std::string& name,
-                             const proto::ClientIdentity& identity, TimePoint deadline,
-                             LookupCallback callback) {
+// while the chain of its previous volume works and does not know that the volume is hidden.
+void Gateway::confirm_volume(VolumeClient& client, const Lookup& lookup, LookupCallback callback) {
   const auto pending = std::make_shared<LookupCallback>(std::move(callback));
-  const auto handle_answer =
-      std::make_shared<Callback>([this, &client, name, identity, deadline, pending] {
-        if (client.is_deleted()) {
-          look_up_volume(name, identity, deadline, std::exchange(*pending, nullptr));
-        } else {
-          std::exchange(*pending, nullptr)(client.get_clients().describe_volume(identity));
-        }
-      });
+  const auto handle_answer = std::make_shared<Callback>([this, &client, lookup, pending] {
+    if (client.is_deleted_for_guests()) {
+      look_up_volume(lookup, std::exchange(*pending, nullptr));
+    } else {
+      std::exchange(*pending, nullptr)(client.get_clients().describe_volume(lookup.identity));
+    }
+  });
   client.probe_chain(handle_answer);
-  context_.loop.start_timer(
-      std::max(deadline - context_.loop.get_time(), 0ns),
-      lifetime_.guard([name, pending, handle_answer] {
-        if (std::exchange(*handle_answer, nullptr)) {
-          (*pending)(make_error(ErrorCode::kUnavailable,
-                                "its chain does not answer; see `catena volume explain {}`", name));
-        }
-      }));
+  context_.loop.start_timer(std::max(lookup.deadline - context_.loop.get_time(), 0ns),
+                            lifetime_.guard([name = lookup.name, pending, handle_answer] {
+                              if (std::exchange(*handle_answer, nullptr)) {
+                                (*pending)(describe_silent_chain(name));
+                              }
+                            }));
+}
+
+std::unexpected<Error> Gateway::describe_silent_chain(const std::string& name) {
+  return make_error(ErrorCode::kUnavailable,
+                    "its chain does not answer; see `catena volume explain {}`", name);
 }
 
 bool Gateway::needs_pinned_name(const proto::VolumeSpec& spec,
@@ -162,7 +200,7 @@ VolumeClient* Gateway::find_bound_client(const std::string& name,
     if (!is_visible_to(client.get_spec(), identity.tenant())) {
       continue;
     }
-    if ((volume == pinned_id && !client.is_deleted()) ||
+    if ((volume == pinned_id && !client.is_deleted_for_guests()) ||
         ((volume == pinned_id || pinned_id == 0) && client.get_clients().is_bound(identity))) {
       return &client;
     }
@@ -178,7 +216,7 @@ VolumeClient* Gateway::find_newest_client(const std::string& name,
   }
   for (const VolumeId volume : std::views::reverse(entry->second)) {
     if (VolumeClient* client = find_client(volume);
-        client->get_spec().name() == name && !client->is_deleted()) {
+        client->get_spec().name() == name && !client->is_deleted_for_guests()) {
       return client->has_chain() && is_visible_to(client->get_spec(), identity.tenant()) ? client
                                                                                          : nullptr;
     }
@@ -192,12 +230,22 @@ void Gateway::list_volumes(const std::string& tenant, ListCallback callback) {
 
 std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume,
                                                    const proto::ClientIdentity& identity) {
+  if (const auto entry = snapshot_exports_.find(volume); entry != snapshot_exports_.end()) {
+    const SnapshotExport& snapshot = *entry->second.second;
+    VolumeClient* client = find_client(snapshot.volume_id);
+    return client == nullptr ? nullptr
+                             : std::make_unique<SnapshotAttachment>(*parents_, *client, snapshot);
+  }
   VolumeClient* client = find_client(volume);
-  if (client == nullptr || (client->is_deleted() && !client->get_clients().is_bound(identity))) {
+  if (client == nullptr ||
+      (client->is_deleted_for_guests() && !client->get_clients().is_bound(identity))) {
     return nullptr;
   }
-  return std::make_unique<VolumeAttachment>(context_.loop, *client,
-                                            client->get_clients().add_connection(identity));
+  ClientSession& session = client->get_clients().add_connection(identity);
+  if (client->get_spec().has_parent()) {
+    return std::make_unique<CloneAttachment>(context_.loop, *client, session, *parents_);
+  }
+  return std::make_unique<VolumeAttachment>(context_.loop, *client, session);
 }
 
 VolumeClient* Gateway::find_client(VolumeId volume) const {
@@ -225,6 +273,10 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kHandover) {
     if (auto handover = parse_protobuf<proto::Handover>(body)) {
       handle_handover(sender, *std::move(handover));
+    }
+  } else if (get_role(sender) == Role::kConfig && type == MessageType::kFlattenStep) {
+    if (auto step = parse_protobuf<proto::FlattenStep>(body)) {
+      handle_flatten_step(sender, *std::move(step));
     }
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kGatewayUpdate) {
     if (const auto update = parse_protobuf<proto::GatewayUpdate>(body)) {
@@ -306,6 +358,23 @@ void Gateway::handle_handover(NodeId leader, proto::Handover handover) {
   if (client != nullptr) {
     client->start_handover(std::move(send_reply));
   }
+}
+
+// The leader repeats a step that gets no reply, as while the clone's record has yet to arrive.
+void Gateway::handle_flatten_step(NodeId leader, proto::FlattenStep step) {
+  const VolumeId volume = step.volume_id();
+  VolumeClient& client = get_client_by_id(volume);
+  if (flatten_steps_.contains(volume) ||
+      check_range({step.offset(), client.get_spec().parent().size_bytes()}, kMaxVolumeSize) !=
+          IoStatus::kOk) {
+    return;
+  }
+  flatten_steps_[volume] = std::make_unique<FlattenStep>(
+      *parents_, client, std::move(step), [this, leader, volume](const proto::FlattenStep& reply) {
+        send_protobuf(context_.transport, leader, Lane::kBulk, MessageType::kFlattenStepReply,
+                      reply);
+        flatten_steps_.erase(volume);
+      });
 }
 
 void Gateway::connect_to_members() {
@@ -430,6 +499,9 @@ void Gateway::check_progress() {
 
 void Gateway::evict_unused_volumes() {
   const TimePoint now = context_.loop.get_time();
+  std::erase_if(snapshot_exports_,
+                [&](const auto& entry) { return entry.second.first < now - kEvictionInterval; });
+  parents_->evict_unused_readers();
   absl::erase_if(clients_, [&](const auto& entry) {
     const auto& [volume, client] = entry;
     if (client->get_unused_since() > now - (client->is_deleted() ? 0ns : kCacheLifetime)) {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -26,7 +27,10 @@
 
 namespace catena {
 
+class FlattenStep;
+class ParentReaders;
 class VolumeClient;
+struct SnapshotExport;
 
 struct GatewayOptions {
   NodeId node = NodeId::kNone;  // With its shard.
@@ -54,6 +58,8 @@ class Gateway final : public VolumeDirectory,
 
   void find_volume(const std::string& name, const proto::ClientIdentity& identity,
                    LookupCallback callback) override;
+  void list_earlier_snapshots(const std::string& name, const proto::ClientIdentity& identity,
+                              ListCallback callback) override;
   [[nodiscard]] bool needs_pinned_name(const proto::VolumeSpec& spec,
                                        const proto::ClientIdentity& identity) const override;
   void list_volumes(const std::string& tenant, ListCallback callback) override;
@@ -64,6 +70,16 @@ class Gateway final : public VolumeDirectory,
   [[nodiscard]] bool is_format_3_enabled() const { return context_.is_format_3_enabled(); }
 
  private:
+  struct Lookup {
+    std::string name;
+    proto::ClientIdentity identity;
+    TimePoint deadline;
+    bool accepts_plain_name = false;
+  };
+  using SnapshotsCallback = std::move_only_function<void(Result<std::vector<SnapshotExport>>)>;
+
+  static std::unexpected<Error> describe_silent_chain(const std::string& name);
+
   void handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) override;
   void handle_storage_message(NodeId sender, MessageType type, Buffer body);
   void handle_connection_closed(NodeId peer, Lane lane) override;
@@ -84,11 +100,15 @@ class Gateway final : public VolumeDirectory,
                                                  const proto::ClientIdentity& identity) const;
   [[nodiscard]] VolumeClient* find_named_client(const std::string& name,
                                                 const proto::ClientIdentity& identity) const;
-  void look_up_volume(const std::string& name, const proto::ClientIdentity& identity,
-                      TimePoint deadline, LookupCallback callback);
-  void confirm_volume(VolumeClient& client, const std::string& name,
-                      const proto::ClientIdentity& identity, TimePoint deadline,
-                      LookupCallback callback);
+  void look_up_volume(const Lookup& lookup, LookupCallback callback);
+  void confirm_volume(VolumeClient& client, const Lookup& lookup, LookupCallback callback);
+  // Both are in snapshot_lookup.cc.
+  void look_up_snapshot(const std::string& name, const proto::ClientIdentity& identity,
+                        TimePoint deadline, SnapshotsCallback callback);
+  void find_snapshot(const std::string& name, const proto::ClientIdentity& identity,
+                     TimePoint deadline, LookupCallback callback);
+  VolumeClient& get_client_by_id(VolumeId volume);
+  void handle_flatten_step(NodeId leader, proto::FlattenStep step);
   void check_reply_format(ReplyStatus status);
   void handle_owner_query(NodeId sender, proto::OwnerQuery query);
   void handle_handover(NodeId leader, proto::Handover handover);
@@ -113,6 +133,10 @@ class Gateway final : public VolumeDirectory,
   absl::flat_hash_map<std::string, absl::btree_set<VolumeId>>
       volume_ids_;                      // By every name that they had.
   std::vector<VolumeId> busy_volumes_;  // Those that had an unanswered message recently.
+  std::unique_ptr<ParentReaders> parents_;
+  // By snapshot id, the results of recent lookups and when each was made.
+  std::map<VolumeId, std::pair<TimePoint, std::unique_ptr<SnapshotExport>>> snapshot_exports_;
+  std::map<VolumeId, std::unique_ptr<FlattenStep>> flatten_steps_;
   Timer progress_timer_;
   Timer eviction_timer_;
   Timer connection_timer_;

@@ -3,14 +3,32 @@
 #include <cstdint>
 #include <list>
 
+#include "base/block.h"
 #include "base/checksum.h"
 #include "gateway/attachment.h"
+#include "wire/client_messages.h"
 
 namespace catena {
 
 class VolumeAttachment;
 
-enum class RequestKind : std::uint8_t { kRead, kQueryAllocation, kWrite, kZero };
+enum class RequestKind : std::uint8_t {
+  kRead,
+  kQueryAllocation,
+  kWrite,
+  kZero,
+  kQueryChanges,
+  kQueryTable,  // The data of its result is an encoded proto::SnapshotTable.
+};
+
+// Returns kOk if `range` is valid for a request to a volume of that size.
+constexpr IoStatus check_range(Interval range, std::uint64_t size_bytes) {
+  if (range.end < range.begin || range.end > size_bytes) {
+    return IoStatus::kOutOfRange;
+  }
+  const bool is_aligned = (range.begin | range.end) % kSectorSize == 0;
+  return is_aligned && range.begin != range.end ? IoStatus::kOk : IoStatus::kInvalid;
+}
 
 // Returns the bytes of data that a request for `range` or its reply carries.
 constexpr std::uint64_t get_transfer_size(RequestKind kind, Interval range) {
@@ -23,7 +41,10 @@ struct GuestRequest {
   RequestKind kind = RequestKind::kRead;
   Interval remaining_range;           // The bytes that are in no fragment yet.
   Buffer remaining_data;              // Only for kWrite; empty if it writes zeroes.
-  std::uint32_t max_range_count = 0;  // Only for kQueryAllocation.
+  std::uint32_t max_range_count = 0;  // Only for kQueryAllocation and kQueryChanges.
+  ReadView view;
+  bool is_fill = false;               // A kWrite that is sent as Operation::kFill.
+  bool is_metered = false;            // Set by the sender of a probe that is a guest's request.
   bool is_first_write = false;        // Of its attachment.
   bool is_probe = false;              // The gateway's own request, which has no attachment.
   bool is_acquisition = false;        // Writes nothing, and completes once the client may write.

@@ -1,6 +1,7 @@
 #include "gateway/read_window.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/block.h"
 #include "base/probe.h"
@@ -11,6 +12,35 @@ namespace {
 
 Interval get_block_range(const Fragment& fragment) {
   return {fragment.range.begin / kBlockSize, count_blocks(fragment.range.end)};
+}
+
+ReadKind get_read_kind(RequestKind kind) {
+  switch (kind) {
+    case RequestKind::kRead:
+      return ReadKind::kData;
+    case RequestKind::kQueryChanges:
+      return ReadKind::kChanges;
+    case RequestKind::kQueryTable:
+      return ReadKind::kSnapshotTable;
+    default:
+      return ReadKind::kAllocation;
+  }
+}
+
+// A volume has a parent in its spec from its creation on, or never.
+bool needs_view(const Fragment& fragment, const proto::VolumeSpec& spec) {
+  return spec.has_parent() || fragment.request->view.snapshot_id != 0 ||
+         get_read_kind(fragment.kind) > ReadKind::kAllocation;
+}
+
+void store_view(const Fragment& fragment, const ViewReply& view) {
+  IoResult& result = fragment.request->result;
+  result.has_parent = view.has_parent != 0;
+  for (std::uint64_t mask = view.unwritten_mask; mask != 0; mask &= mask - 1) {
+    const std::uint64_t block = get_block_range(fragment).begin + std::countr_zero(mask);
+    result.inherited.add({std::clamp(block * kBlockSize, fragment.range.begin, fragment.range.end),
+                          std::min((block + 1) * kBlockSize, fragment.range.end)});
+  }
 }
 
 }  // namespace
@@ -34,7 +64,10 @@ std::uint32_t ReadWindow::get_readable_members() const {
 }
 
 std::optional<RequestWindow::Route> ReadWindow::get_route(const Entry& entry, int route_index) {
-  const int index = volume_.members_size() - 1 - route_index;
+  // The many readers of a popular snapshot prefer different members.
+  const std::uint64_t shift = entry.fragment.value().request->view.snapshot_id != 0 ? client_id_ / 2 : 0;
+  const int index = volume_.members_size() - 1 -
+                    static_cast<int>((route_index + shift) % volume_.members_size());
   if ((get_readable_members() & ~entry.excluded_members & (1U << index)) == 0) {
     return std::nullopt;
   }
@@ -51,11 +84,14 @@ void ReadWindow::send_entry(std::uint64_t number, const Entry& entry) {
       .request_id = number,
       .first_block = blocks.begin,
       .block_count = blocks.end - blocks.begin,
-      .kind = fragment.kind == RequestKind::kRead ? ReadKind::kData : ReadKind::kAllocation,
+      .kind = get_read_kind(fragment.kind),
       .max_interval_count = fragment.request->max_range_count,
       .client_id = client_id_};
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kReadRequest,
-                          get_object_bytes(request));
+                          get_object_bytes(request),
+                          needs_view(fragment, volume_.spec())
+                              ? Buffer::copy_from(get_object_bytes(fragment.request->view))
+                              : Buffer());
 }
 
 void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payload) {
@@ -68,16 +104,16 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
     return;
   }
   Entry& entry = position->second;
+  if (reply.epoch > revoked_epoch_ && reply.status == ReplyStatus::kNoSnapshot) {
+    finish_entry(position, IoStatus::kDeleted);
+    return;
+  }
   if (reply.epoch <= revoked_epoch_ ||
       (reply.status != ReplyStatus::kOk && reply.status != ReplyStatus::kDamaged)) {
     refuse_entry(entry, std::chrono::milliseconds(reply.retry_after_ms));
     return;
   }
-  const Fragment& fragment = entry.fragment.value();
-  if (reply.status == ReplyStatus::kOk &&
-      (fragment.kind == RequestKind::kRead
-           ? store_data(fragment, std::move(payload))
-           : store_allocation(fragment, reply.block_count, std::move(payload)))) {
+  if (reply.status == ReplyStatus::kOk && store_payload(entry, reply, std::move(payload))) {
     finish_entry(position, IoStatus::kOk, reply.contention);
   } else {
     handle_damage(position, sender);
@@ -90,6 +126,24 @@ void ReadWindow::handle_lease_revocation(NodeId leader, const LeaseRevocation& r
     context_.transport.send(leader, Lane::kBulk, MessageType::kLeaseRevocationReply,
                             get_object_bytes(revocation));
   }
+}
+
+bool ReadWindow::store_payload(const Entry& entry, const ReadReply& reply, Buffer payload) const {
+  const Fragment& fragment = entry.fragment.value();
+  const std::optional<ViewReply> view =
+      needs_view(fragment, volume_.spec()) ? payload.take_value<ViewReply>() : ViewReply();
+  if (!view) {
+    return false;
+  }
+  if (fragment.kind == RequestKind::kQueryTable) {
+    fragment.request->result.data = {std::move(payload)};
+  } else if (fragment.kind == RequestKind::kRead
+                 ? !store_data(fragment, std::move(payload))
+                 : !store_allocation(fragment, reply.block_count, std::move(payload))) {
+    return false;
+  }
+  store_view(fragment, *view);
+  return true;
 }
 
 bool ReadWindow::store_data(const Fragment& fragment, Buffer payload) const {

@@ -84,40 +84,46 @@ bool VolumeAttachment::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_s
 }
 
 void VolumeAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
-  submit_request(RequestKind::kRead, offset, length, {}, std::move(completion));
+  submit_request({.kind = RequestKind::kRead,
+                  .remaining_range = {offset, offset + length},
+                  .completion = std::move(completion)});
 }
 
 void VolumeAttachment::write(std::uint64_t offset, Buffer data, Completion completion) {
-  const std::uint64_t length = data.size();
-  submit_request(RequestKind::kWrite, offset, length, std::move(data), std::move(completion));
+  const Interval range{offset, offset + data.size()};
+  submit_write(RequestKind::kWrite, range, std::move(data), std::move(completion));
 }
 
 void VolumeAttachment::zero(std::uint64_t offset, std::uint64_t length, Completion completion) {
-  submit_request(RequestKind::kZero, offset, length, {}, std::move(completion));
+  submit_write(RequestKind::kZero, {offset, offset + length}, {}, std::move(completion));
 }
 
 void VolumeAttachment::write_zeroes(std::uint64_t offset, std::uint64_t length,
                                     Completion completion) {
-  submit_request(RequestKind::kWrite, offset, length, {}, std::move(completion));
+  submit_write(RequestKind::kWrite, {offset, offset + length}, {}, std::move(completion));
 }
 
 void VolumeAttachment::query_allocation(std::uint64_t offset, std::uint64_t length,
                                         std::uint32_t max_range_count, Completion completion) {
-  submit_request(RequestKind::kQueryAllocation, offset, length, {}, std::move(completion),
-                 max_range_count);
+  submit_request({.kind = RequestKind::kQueryAllocation,
+                  .remaining_range = {offset, offset + length},
+                  .max_range_count = max_range_count,
+                  .completion = std::move(completion)});
 }
 
-void VolumeAttachment::submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length,
-                                      Buffer data, Completion completion,
-                                      std::uint32_t max_range_count) {
+void VolumeAttachment::submit_write(RequestKind kind, Interval range, Buffer data,
+                                    Completion completion) {
+  submit_request({.kind = kind,
+                  .remaining_range = range,
+                  .remaining_data = std::move(data),
+                  .completion = std::move(completion)});
+}
+
+void VolumeAttachment::submit_request(GuestRequest request) {
   ++request_count_;
-  GuestRequest request{.attachment = this,
-                       .kind = kind,
-                       .remaining_range = {offset, offset + length},
-                       .remaining_data = std::move(data),
-                       .max_range_count = max_range_count,
-                       .completion = std::move(completion)};
-  request.is_prepaid = std::exchange(prepaid_bytes_, 0) >= length;
+  request.attachment = this;
+  request.is_prepaid |= std::exchange(prepaid_bytes_, 0) >=
+                        request.remaining_range.end - request.remaining_range.begin;
   if (request.is_write()) {
     request.result.status = std::exchange(acquisition_status_, IoStatus::kOk);
   }

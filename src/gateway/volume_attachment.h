@@ -9,7 +9,7 @@ namespace catena {
 class VolumeClient;
 
 // The Attachment that a VolumeClient serves.
-class VolumeAttachment final : public Attachment {
+class VolumeAttachment : public Attachment {
  public:
   VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session);
   VolumeAttachment(const VolumeAttachment&) = delete;
@@ -41,9 +41,12 @@ class VolumeAttachment final : public Attachment {
   // Returns false once the client has begun to disconnect.
   [[nodiscard]] bool is_active() const;
 
+ protected:
+  virtual void submit_write(RequestKind kind, Interval range, Buffer data, Completion completion);
+  void submit_request(GuestRequest request);
+  void handle_request_started() { ++request_count_; }
+
  private:
-  void submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length, Buffer data,
-                      Completion completion, std::uint32_t max_range_count = 0);
   bool prepare_acquisition(Callback& callback);
   void finish_close_if_drained();
 

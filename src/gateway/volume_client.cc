@@ -32,6 +32,9 @@ bool is_discarded(const CommitPosition& position, const proto::Rollback& rollbac
 template <typename Function>
 void VolumeClient::for_each_window(Function function) {
   function(read_window_);
+  if (internal_ != nullptr) {
+    function(internal_->fill_window);
+  }
   for (ClientSession& session : clients_.get_sessions()) {
     function(session.control_window);
     function(session.write_window);
@@ -71,7 +74,44 @@ void VolumeClient::mark_restored() {
 }
 
 TimePoint VolumeClient::get_unused_since() const {
-  return !clients_.is_empty() || is_busy_ ? TimePoint::max() : detach_time_;
+  return !clients_.is_empty() || is_busy_ || reference_count_ != 0 ? TimePoint::max()
+                                                                   : detach_time_;
+}
+
+void VolumeClient::add_reference() {
+  if (reference_count_++ == 0) {
+    save_chain();
+  }
+}
+
+void VolumeClient::add_spec_callback(const std::shared_ptr<Callback>& callback) {
+  std::erase_if(spec_callbacks_, [](const auto& earlier) { return earlier.expired(); });
+  spec_callbacks_.push_back(callback);
+}
+
+void VolumeClient::submit_internal_request(GuestRequest request) {
+  if (internal_ == nullptr) {
+    internal_.reset(new InternalRequests{.fill_window = WriteWindow(context_, record_, *this)});
+    internal_->fill_window.resume(LogIndex{1});  // A fill needs no acquisition.
+  }
+  request.is_probe = true;
+  request.arrival_time = context_.loop.get_time();
+  request.transfer_size = get_transfer_size(request.kind, request.remaining_range);
+  GuestRequestList& reads = request.is_prepaid ? internal_->prepaid_reads : waiting_reads_;
+  GuestRequestList& waiting = request.is_fill ? internal_->fills : reads;
+  waiting.push_back(std::move(request));
+  if (is_deleted()) {
+    cancel_requests(waiting, IoStatus::kDeleted);
+  }
+  dispatch_requests();
+}
+
+bool VolumeClient::dispatch_internal_request() {
+  if (internal_ == nullptr) {
+    return false;
+  }
+  const bool has_sent_read = dispatch_fragment(internal_->prepaid_reads, read_window_);
+  return dispatch_fragment(internal_->fills, internal_->fill_window) || has_sent_read;
 }
 
 void VolumeClient::set_member_addresses() {
@@ -83,11 +123,12 @@ void VolumeClient::set_member_addresses() {
 }
 
 void VolumeClient::save_chain() {
-  if (has_chain() && !clients_.is_empty()) {
+  if (has_chain() && (!clients_.is_empty() || reference_count_ != 0)) {
     proto::Volume saved;
     *saved.mutable_spec() = get_spec();
     saved.set_epoch(record_.epoch());
     *saved.mutable_members() = record_.members();
+    *saved.mutable_snapshot_losses() = record_.snapshot_losses();
     context_.client_store.save_volume(saved);
   }
 }
@@ -163,7 +204,12 @@ void VolumeClient::handle_spec_change() {
   throttling_end_ = std::min(throttling_end_, context_.loop.get_time());
   if (spec.is_read_only()) {
     for (ClientSession& session : clients_.get_sessions()) {
-      cancel_writes(session, IoStatus::kReadOnly);
+      cancel_writes(session, spec.is_hidden() ? IoStatus::kDeleted : IoStatus::kReadOnly);
+    }
+  }
+  for (const auto& weak_callback : spec_callbacks_) {
+    if (const auto callback = weak_callback.lock()) {
+      (*callback)();
     }
   }
   for (VolumeAttachment* attachment : attachments_) {
@@ -183,6 +229,11 @@ void VolumeClient::handle_deletion() {
   for (ClientSession& session : clients_.get_sessions()) {
     cancel_requests(session.waiting_reads, IoStatus::kDeleted);
     session.handle_deletion();
+  }
+  if (internal_ != nullptr) {
+    cancel_requests(internal_->prepaid_reads, IoStatus::kDeleted);
+    cancel_requests(internal_->fills, IoStatus::kDeleted);
+    internal_->fill_window.fail_all(IoStatus::kDeleted);
   }
   read_window_.fail_all(IoStatus::kDeleted);
   dispatch_requests();
@@ -300,8 +351,7 @@ void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
 }
 
 IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
-  const auto [begin, end] = request.remaining_range;
-  if (is_deleted()) {
+  if (is_deleted_for_guests()) {
     return IoStatus::kDeleted;
   }
   if (request.attachment->get_session().record.is_rolled_back()) {
@@ -310,11 +360,8 @@ IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
   if (request.is_write() && get_spec().is_read_only() && !is_restored_) {
     return IoStatus::kReadOnly;
   }
-  if (end < begin || end > get_spec().size_bytes()) {
-    return IoStatus::kOutOfRange;
-  }
-  const bool is_aligned = begin % kSectorSize == 0 && end % kSectorSize == 0;
-  return is_aligned && begin != end ? request.result.status : IoStatus::kInvalid;
+  const IoStatus status = check_range(request.remaining_range, get_spec().size_bytes());
+  return status == IoStatus::kOk ? request.result.status : status;
 }
 
 void VolumeClient::submit_request(GuestRequest request) {
@@ -365,7 +412,7 @@ void VolumeClient::dispatch_requests() {
   for (int idle_turn_count = 0; idle_turn_count < 2;) {
     const bool has_sent =
         is_write ? dispatch_write() : dispatch_fragment(waiting_reads_, read_window_);
-    idle_turn_count = has_sent ? 0 : idle_turn_count + 1;
+    idle_turn_count = dispatch_internal_request() || has_sent ? 0 : idle_turn_count + 1;
     is_write = !is_write;
     is_write_next_ = rate_timer_.is_running() ? is_write_next_ : is_write;
   }
@@ -481,14 +528,19 @@ void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::it
     const ClientSession& session = request->attachment->get_session();
     if (session.record.is_rolled_back() && request->result.status == IoStatus::kOk) {
       request->result = {.status = IoStatus::kRolledBack};
+    } else if (get_spec().is_hidden()) {
+      request->result = {.status = IoStatus::kDeleted};
     } else if (request->result.status == IoStatus::kNotOwner) {
       request->result.cause = session.get_refusal_cause();
     }
     request->attachment->handle_request_finished();
-    if (request->kind != RequestKind::kQueryAllocation && !request->is_acquisition) {
-      meter_.add_request(request->is_write(), request->transfer_size,
-                         context_.loop.get_time() - request->arrival_time, request->result.status);
-    }
+    request->is_metered = (request->kind == RequestKind::kRead || request->is_write()) &&
+                          !request->is_acquisition &&
+                          request->result.status != IoStatus::kNeedsParent;
+  }
+  if (request->is_metered) {
+    meter_.add_request(request->is_write(), request->transfer_size,
+                       context_.loop.get_time() - request->arrival_time, request->result.status);
   }
   if (request->attachment != nullptr || request->is_probe) {
     request->completion(std::move(request->result));
@@ -510,6 +562,11 @@ void VolumeClient::handle_write_reply(const WriteReply& reply) {
       return;
     }
     commit_position_ = std::max(commit_position_, position);
+  }
+  if (internal_ != nullptr && reply.session_token == internal_->fill_window.get_token()) {
+    internal_->fill_window.handle_reply(reply);
+    dispatch_requests();
+    return;
   }
   const auto session = std::ranges::find(
       clients_.get_sessions(), reply.session_token,

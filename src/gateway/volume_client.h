@@ -22,7 +22,10 @@ class VolumeClient final : private ClientSession::Handler {
   ~VolumeClient() override;
 
   [[nodiscard]] const proto::VolumeSpec& get_spec() const { return record_.spec(); }
+  [[nodiscard]] const proto::Volume& get_record() const { return record_; }
   [[nodiscard]] bool is_deleted() const { return record_.is_deleted(); }
+  // A hidden volume serves only the reads of its snapshots.
+  [[nodiscard]] bool is_deleted_for_guests() const { return is_deleted() || get_spec().is_hidden(); }
   // Returns false if the volume is deleted, or if only the ClientStore has described it so far.
   [[nodiscard]] bool has_chain() const {
     return !is_deleted() && record_.epoch() != 0 && !is_restored_;
@@ -60,6 +63,14 @@ class VolumeClient final : private ClientSession::Handler {
   // Runs `callback`, if it still exists, once the chain has answered a read that starts from now
   // on, which brings the chain's record, or once the volume is deleted.
   void probe_chain(const std::shared_ptr<Callback>& callback);
+
+  // For the readers of snapshots. The volume stays in the cache while it has a reference.
+  void add_reference();
+  void remove_reference() { --reference_count_; }
+  // Takes a valid read, query or fill that belongs to no attachment. Its completion always runs.
+  void submit_internal_request(GuestRequest request);
+  // Runs `callback`, if it still exists, after each change of the spec.
+  void add_spec_callback(const std::shared_ptr<Callback>& callback);
 
   void restore_session(const proto::ClientRecord& record);
   void add_attachment(VolumeAttachment* attachment);
@@ -100,6 +111,7 @@ class VolumeClient final : private ClientSession::Handler {
   [[nodiscard]] IoStatus validate_request(const GuestRequest& request) const;
   void admit_reads(ClientSession& session);
   bool dispatch_write();
+  bool dispatch_internal_request();
   // Returns whether the rate limits admit a fragment. Otherwise rate_timer_ runs.
   bool check_rate_limits(TimePoint now);
   template <typename Window>
@@ -142,6 +154,15 @@ class VolumeClient final : private ClientSession::Handler {
   Timer cancellation_timer_;
   ReadWindow read_window_;
   ClientTable clients_;
+
+  struct InternalRequests {
+    GuestRequestList prepaid_reads;  // They do not wait behind reads that the rate limits hold.
+    GuestRequestList fills;
+    WriteWindow fill_window;
+  };
+  std::unique_ptr<InternalRequests> internal_;  // Null until there is one.
+  std::size_t reference_count_ = 0;
+  std::vector<std::weak_ptr<Callback>> spec_callbacks_;
 
   std::vector<std::weak_ptr<Callback>> probe_callbacks_;  // For the next probe.
   bool is_probing_ = false;

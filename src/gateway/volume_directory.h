@@ -26,8 +26,14 @@ class VolumeDirectory {
   // client that is attached to a volume of that name gets this volume, even after its deletion.
   // Fails with kNotFound, with kFailedPrecondition if the client must use the pinned name, or with
   // kUnavailable if the config service is needed and does not answer, or the chain does not.
+  //
+  // The name VOLUME@SNAPSHOT gives a read-only volume with the id and the size of that snapshot.
   virtual void find_volume(const std::string& name, const proto::ClientIdentity& client,
                            LookupCallback callback) = 0;
+  // Returns the snapshots that precede the snapshot VOLUME@SNAPSHOT, oldest first, and fails like
+  // find_volume. See Attachment::query_changes.
+  virtual void list_earlier_snapshots(const std::string& name, const proto::ClientIdentity& client,
+                                      ListCallback callback) = 0;
   // Returns whether the plain name could lead a new `client` to another volume than it expects.
   [[nodiscard]] virtual bool needs_pinned_name(const proto::VolumeSpec& spec,
                                                const proto::ClientIdentity& client) const = 0;

@@ -21,9 +21,18 @@ std::optional<IoStatus> get_final_status(const WriteReply& reply) {
       return IoStatus::kReadOnly;
     case ReplyStatus::kDamaged:
       return IoStatus::kDamaged;
+    case ReplyStatus::kNeedsParent:
+      return IoStatus::kNeedsParent;
     default:
       return std::nullopt;
   }
+}
+
+Operation get_operation(const Fragment& fragment) {
+  if (fragment.request->is_fill) {
+    return Operation::kFill;
+  }
+  return fragment.kind == RequestKind::kWrite ? Operation::kWrite : Operation::kZero;
 }
 
 }  // namespace
@@ -108,7 +117,7 @@ void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
       .length = length,
       .gateway = context_.node,
       .reply_server = entry.route.reply_server,
-      .operation = fragment.kind == RequestKind::kWrite ? Operation::kWrite : Operation::kZero,
+      .operation = get_operation(fragment),
       .must_allocate = static_cast<std::uint8_t>(is_data && length <= kBlockSize),
       .may_split = static_cast<std::uint8_t>(is_data && length > kBlockSize),
       .is_version_2 = static_cast<std::uint8_t>(!acquire_index_)};

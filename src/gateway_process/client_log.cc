@@ -121,7 +121,14 @@ std::string ClientLog::encode() const {
   for (const proto::ClientRecord& record : std::views::values(records)) {
     *entry.add_records() = record;
   }
-  entry.mutable_volumes()->insert(volumes.begin(), volumes.end());
+  // Only the volumes that have a client, and their ancestors, are needed.
+  for (const proto::ClientRecord& record : std::views::values(records)) {
+    for (auto volume = volumes.find(record.volume().id());
+         volume != volumes.end() &&
+         entry.mutable_volumes()->insert({volume->first, volume->second}).second;) {
+      volume = volumes.find(volume->second.spec().parent().volume_id());
+    }
+  }
   return std::string(kMagic) + encode_entry(entry);
 }
 
@@ -140,7 +147,10 @@ void ClientLog::apply_entry(const proto::ClientRecords& entry) {
     const Key key = get_key(record);
     records.erase(key);
     if (const auto next = records.lower_bound({key.first, 0});
-        next == records.end() || next->first.first != key.first) {
+        (next == records.end() || next->first.first != key.first) &&
+        std::ranges::none_of(std::views::values(volumes), [&](const proto::Volume& volume) {
+          return volume.spec().parent().volume_id() == key.first;
+        })) {
       volumes.erase(key.first);
     }
   }

@@ -9,7 +9,8 @@
 namespace catena {
 
 std::uint32_t get_shard_index(const std::string& export_name, std::uint32_t shard_count) {
-  return compute_crc32c(to_bytes(parse_export_name(export_name).volume_name)) % shard_count;
+  const std::string name = parse_snapshot_name(parse_export_name(export_name).volume_name).volume;
+  return compute_crc32c(to_bytes(name)) % shard_count;
 }
 
 Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint32_t index,

@@ -78,6 +78,7 @@ struct Failure {
 
 Failure describe_failure(const IoResult& result, Command command) {
   const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
+  const auto get_cause = [&](std::string_view usual) { return result.cause.empty() ? usual : std::string_view(result.cause); };
   switch (result.status) {
     case IoStatus::kOutOfRange:
       return {is_write ? ErrorNumber::kNoSpace : ErrorNumber::kInvalid,
@@ -92,9 +93,11 @@ Failure describe_failure(const IoResult& result, Command command) {
     case IoStatus::kNoSpace:
       return {ErrorNumber::kNoSpace, "a storage server of the volume is full"};
     case IoStatus::kDamaged:
-      return {ErrorNumber::kIo, "every copy of a block is damaged"};
+      return {ErrorNumber::kIo, get_cause("every copy of a block is damaged")};
     case IoStatus::kDeleted:
-      return {ErrorNumber::kIo, "the volume is deleted"};
+      return {ErrorNumber::kIo, get_cause("the volume is deleted")};
+    case IoStatus::kNoParent:
+      return {ErrorNumber::kIo, "the parent of the clone no longer exists"};
     default:
       return {ErrorNumber::kInvalid, "the range is empty or not aligned to 512 bytes"};
   }
@@ -111,7 +114,7 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       state_(std::move(state)),
       volume_(std::move(volume)),
       stream_(loop, std::move(stream), *this),
-      writer_(stream_, state_.has_structured_replies),
+      writer_(stream_, state_.has_structured_replies, state_.contexts),
       backlog_(
           std::make_shared<Backlog>(loop, stream_, [this] { return may_have_unread_write(); })),
       predecessor_timer_(loop),
@@ -460,7 +463,7 @@ std::string Connection::describe_request_error(const Request& request) const {
     message = fmt::format("flags={:#x} are not valid for the command", request.flags.get());
   } else if (has_payload(command) && request.length.get() > kMaxPayloadSize) {
     message = fmt::format("the limit is length={}", kMaxPayloadSize);
-  } else if (command == Command::kBlockStatus && !state_.allocation_export) {
+  } else if (command == Command::kBlockStatus && state_.contexts.is_empty()) {
     message = fmt::format("the meta context {} was not negotiated", kAllocationContext);
   }
   return message;
@@ -489,9 +492,7 @@ void Connection::execute_request(const Request& request, Buffer payload) {
       execute_write_zeroes(request);
       break;
     case Command::kBlockStatus:
-      attachment_->query_allocation(offset, length,
-                                    (request.flags.get() & kCommandRequestOne) != 0 ? 1 : 0,
-                                    make_completion(request));
+      query_block_status(*attachment_, state_.contexts, request, make_completion(request));
       break;
     case Command::kCache:
       if (offset > volume_size || length > volume_size - offset) {

@@ -35,23 +35,21 @@ std::optional<std::string> take_string(Buffer& data) {
   return std::string(to_string_view(data.take_prefix(*length).get_bytes()));
 }
 
-// Returns whether the queries of a meta context option include kAllocationContext, or nullopt if
-// they are malformed.
-std::optional<bool> match_allocation_context(Option option, Buffer queries) {
-  const bool is_listing = option == Option::kListMetaContext;
-  const auto query_count = take_integer<std::uint32_t>(queries);
+// Returns the queries of a meta context option, or nullopt if they are malformed.
+std::optional<std::vector<std::string>> parse_queries(Buffer data) {
+  const auto query_count = take_integer<std::uint32_t>(data);
   if (!query_count) {
     return std::nullopt;
   }
-  bool is_match = is_listing && *query_count == 0;
+  std::vector<std::string> queries;
   for (std::uint32_t index = 0; index < *query_count; ++index) {
-    const auto query = take_string(queries);
+    const auto query = take_string(data);
     if (!query) {
       return std::nullopt;
     }
-    is_match = is_match || *query == kAllocationContext || (is_listing && *query == "base:");
+    queries.push_back(*query);
   }
-  return queries.empty() ? std::optional(is_match) : std::nullopt;
+  return data.empty() ? std::optional(queries) : std::nullopt;
 }
 
 bool is_valid_export_name(const std::string& name) {
@@ -263,11 +261,11 @@ void Negotiation::handle_list() {
 void Negotiation::handle_meta_context(Option option, Buffer data) {
   const bool is_selection = option == Option::kSetMetaContext;
   if (is_selection) {
-    state_.allocation_export.reset();
+    state_.contexts = {};
   }
   const auto name = take_string(data);
-  const auto is_match = name ? match_allocation_context(option, std::move(data)) : std::nullopt;
-  if (!is_match) {
+  const auto queries = name ? parse_queries(std::move(data)) : std::nullopt;
+  if (!name || !queries) {
     send_error(option, OptionReplyType::kInvalid, "the meta context queries are malformed");
     return;
   }
@@ -275,11 +273,50 @@ void Negotiation::handle_meta_context(Option option, Buffer data) {
     send_error(option, OptionReplyType::kInvalid, "meta contexts require structured replies");
     return;
   }
-  if (*is_match) {
-    const BigEndian<std::uint32_t> context_id(is_selection ? kAllocationContextId : 0);
-    send_reply(option, OptionReplyType::kMetaContext, get_object_bytes(context_id),
-               to_bytes(kAllocationContext));
-    state_.allocation_export = is_selection ? name : state_.allocation_export;
+  const auto is_bitmap_query = [](const std::string& query) { return query.starts_with("qemu:"); };
+  if (!is_snapshot_name(*name) || !is_valid_export_name(*name) ||
+      (!queries->empty() && std::ranges::none_of(*queries, is_bitmap_query))) {
+    answer_meta_context(option, *name, *queries, {});
+    return;
+  }
+  set_waiting(true);
+  const ExportName export_name = parse_export_name(*name);
+  state_.identity.set_pinned_volume_id(export_name.volume_id);
+  context_.directory.list_earlier_snapshots(
+      export_name.volume_name, state_.identity,
+      lifetime_.guard([this, option, name = *name,
+                       queries = *queries](Result<std::vector<proto::VolumeSpec>> snapshots) {
+        set_waiting(false);
+        if (snapshots) {
+          answer_meta_context(option, name, queries, *snapshots);
+        } else {
+          answer_export_request({option, name}, std::unexpected(std::move(snapshots.error())));
+        }
+      }));
+}
+
+void Negotiation::answer_meta_context(Option option, const std::string& name,
+                                      const std::vector<std::string>& queries,
+                                      const std::vector<proto::VolumeSpec>& earlier_snapshots) {
+  const bool is_listing = option == Option::kListMetaContext;
+  const auto offer_context = [&](std::uint32_t id, std::string_view context) {
+    if (!is_context_queried(queries, context, is_listing)) {
+      return false;
+    }
+    send_reply(option, OptionReplyType::kMetaContext,
+               get_object_bytes(BigEndian<std::uint32_t>(is_listing ? 0 : id)), to_bytes(context));
+    return true;
+  };
+  MetaContexts contexts{name, offer_context(kAllocationContextId, kAllocationContext)};
+  for (const proto::VolumeSpec& snapshot : earlier_snapshots) {
+    if ((is_listing || contexts.since_snapshot_id == 0) &&
+        offer_context(kDirtyBitmapContextId, std::string(kDirtyBitmapPrefix) +
+                                                 parse_snapshot_name(snapshot.name()).snapshot)) {
+      contexts.since_snapshot_id = snapshot.id();
+    }
+  }
+  if (!is_listing) {
+    state_.contexts = std::move(contexts);
   }
   send_reply(option, OptionReplyType::kAck);
 }
@@ -355,8 +392,8 @@ void Negotiation::answer_export_request(const ExportRequest& request,
     send_reply(option, OptionReplyType::kAck);
   }
   if (option != Option::kInfo) {
-    if (state_.allocation_export != request.name) {
-      state_.allocation_export.reset();
+    if (state_.contexts.export_name != request.name) {
+      state_.contexts = {};
     }
     context_.handler.start_transmission(this, stream_.detach(), std::move(state_), *volume);
   }

@@ -7,11 +7,10 @@
 #include "gateway/volume_directory.h"
 #include "io/stream.h"
 #include "nbd/authenticator.h"
+#include "nbd/meta_contexts.h"
 #include "nbd/protocol.h"
 
 namespace catena::nbd {
-
-inline constexpr std::uint32_t kAllocationContextId = 1;
 
 // What a client has negotiated so far. May be passed to another thread.
 struct ClientState {
@@ -20,9 +19,7 @@ struct ClientState {
   std::optional<Principal> principal;  // Absent on a connection without TLS, which is trusted.
   bool omits_padding = false;
   bool has_structured_replies = false;
-  // The export for which the client selected kAllocationContext. In the transmission phase it is
-  // absent unless it is the chosen export.
-  std::optional<std::string> allocation_export;
+  MetaContexts contexts;  // In the transmission phase, empty unless they are of the chosen export.
 };
 
 // An option that names an export: kExportName, kInfo or kGo.
@@ -85,6 +82,9 @@ class Negotiation final : private StreamHandler {
   void handle_start_tls(TimePoint credential_deadline);
   void handle_list();
   void handle_meta_context(Option option, Buffer data);
+  void answer_meta_context(Option option, const std::string& name,
+                           const std::vector<std::string>& queries,
+                           const std::vector<proto::VolumeSpec>& earlier_snapshots);
   void handle_export_option(Option option, Buffer data);
   void look_up_export(ExportRequest request);
   void answer_export_request(const ExportRequest& request, Result<proto::VolumeSpec> volume);

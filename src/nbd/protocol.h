@@ -69,6 +69,7 @@ inline constexpr std::uint16_t kExportSendFastZero = 1U << 11U;
 // Zero bytes after the reply to Option::kExportName, unless the client set kHandshakeNoZeroes.
 inline constexpr std::size_t kExportNamePaddingSize = 124;
 inline constexpr std::string_view kAllocationContext = "base:allocation";
+inline constexpr std::string_view kDirtyBitmapPrefix = "qemu:dirty-bitmap:";
 
 enum class Option : std::uint32_t {
   kExportName = 1,
@@ -180,6 +181,7 @@ enum class ChunkType : std::uint16_t {
 // Bits of Extent::flags.
 inline constexpr std::uint32_t kExtentHole = 1U << 0U;
 inline constexpr std::uint32_t kExtentZero = 1U << 1U;
+inline constexpr std::uint32_t kExtentDirty = 1U << 0U;  // In a dirty bitmap.
 
 struct Request {
   BigEndian<std::uint32_t> magic = kRequestMagic;

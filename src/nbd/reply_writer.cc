@@ -2,27 +2,26 @@
 
 #include <vector>
 
-#include "nbd/negotiation.h"
-
 namespace catena::nbd {
 namespace {
 
 constexpr std::size_t kMaxExtentCount = 1U << 16U;
 
-std::vector<Extent> build_extents(std::uint64_t offset, const IoResult& result) {
+// Describes `examined`, in which `ranges` have `inner_flags` and the rest has `outer_flags`.
+std::vector<Extent> build_extents(Interval examined, const std::vector<Interval>& ranges,
+                                  std::uint32_t inner_flags, std::uint32_t outer_flags) {
   std::vector<Extent> extents;
-  const std::uint64_t end = offset + result.examined_length;
-  const auto extend_to = [&](std::uint64_t extent_end, std::uint32_t flags) {
-    if (extent_end > offset) {
-      extents.push_back({static_cast<std::uint32_t>(extent_end - offset), flags});
-      offset = extent_end;
+  const auto extend_to = [&](std::uint64_t offset, std::uint32_t flags) {
+    if (const std::uint64_t end = std::min(offset, examined.end); end > examined.begin) {
+      extents.push_back({static_cast<std::uint32_t>(end - examined.begin), flags});
+      examined.begin = end;
     }
   };
-  for (const Interval interval : result.allocated) {
-    extend_to(interval.begin, kExtentHole | kExtentZero);
-    extend_to(interval.end, 0);
+  for (const Interval range : ranges) {
+    extend_to(range.begin, outer_flags);
+    extend_to(range.end, inner_flags);
   }
-  extend_to(end, kExtentHole | kExtentZero);
+  extend_to(examined.end, outer_flags);
   return extents;
 }
 
@@ -84,14 +83,27 @@ void ReplyWriter::send_chunk_header(const Request& request, ChunkType type, std:
 }
 
 void ReplyWriter::send_block_status(const Request& request, const IoResult& result) {
-  std::vector<Extent> extents = build_extents(request.offset.get(), result);
+  const Interval examined{request.offset.get(), request.offset.get() + result.examined_length};
   const bool is_single = (request.flags.get() & kCommandRequestOne) != 0;
-  extents.resize(std::min(extents.size(), is_single ? 1 : kMaxExtentCount));
-  const BigEndian context_id(kAllocationContextId);
-  const ByteSpan payload = std::as_bytes(std::span(extents));
-  send_chunk_header(request, ChunkType::kBlockStatus, sizeof(context_id) + payload.size());
-  stream_.write_copy(get_object_bytes(context_id));
-  stream_.write_copy(payload);
+  const auto send_extents = [&](BigEndian<std::uint32_t> context_id, std::vector<Extent> extents,
+                                bool is_last) {
+    extents.resize(std::min(extents.size(), is_single ? 1 : kMaxExtentCount));
+    const ByteSpan payload = std::as_bytes(std::span(extents));
+    send_chunk_header(request, ChunkType::kBlockStatus, sizeof(context_id) + payload.size(),
+                      is_last);
+    stream_.write_copy(get_object_bytes(context_id));
+    stream_.write_copy(payload);
+  };
+  const bool has_bitmap = contexts_.since_snapshot_id != 0;
+  if (contexts_.has_allocation) {
+    send_extents(kAllocationContextId,
+                 build_extents(examined, result.allocated, 0, kExtentHole | kExtentZero),
+                 !has_bitmap);
+  }
+  if (has_bitmap) {
+    send_extents(kDirtyBitmapContextId, build_extents(examined, result.changed, kExtentDirty, 0),
+                 true);
+  }
 }
 
 }  // namespace catena::nbd

@@ -4,6 +4,7 @@
 
 #include "gateway/attachment.h"
 #include "io/stream.h"
+#include "nbd/meta_contexts.h"
 #include "nbd/protocol.h"
 
 namespace catena::nbd {
@@ -11,8 +12,8 @@ namespace catena::nbd {
 // Encodes the replies of the transmission phase.
 class ReplyWriter {
  public:
-  ReplyWriter(Stream& stream, bool has_structured_replies)
-      : stream_(stream), has_structured_replies_(has_structured_replies) {}
+  ReplyWriter(Stream& stream, bool has_structured_replies, const MetaContexts& contexts)
+      : stream_(stream), has_structured_replies_(has_structured_replies), contexts_(contexts) {}
 
   // A read may be answered in parts, in order. `sent_bytes` counts the data of the earlier ones.
   void send_success(const Request& request, const IoResult& result, std::size_t sent_bytes = 0);
@@ -29,6 +30,7 @@ class ReplyWriter {
 
   Stream& stream_;
   bool has_structured_replies_;
+  const MetaContexts& contexts_;
 };
 
 }  // namespace catena::nbd

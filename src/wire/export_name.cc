@@ -19,4 +19,14 @@ ExportName parse_export_name(std::string_view text) {
   return {std::string(text)};
 }
 
+std::string format_snapshot_name(std::string_view volume, std::string_view snapshot) {
+  return fmt::format("{}@{}", volume, snapshot);
+}
+
+SnapshotName parse_snapshot_name(std::string_view text) {
+  const std::size_t separator = text.find('@');
+  return {std::string(text.substr(0, separator)),
+          separator == std::string_view::npos ? "" : std::string(text.substr(separator + 1))};
+}
+
 }  // namespace catena

@@ -18,4 +18,14 @@ std::string format_export_name(std::string_view volume_name, VolumeId volume_id)
 // Without a valid id, all of `text` is the volume's name.
 ExportName parse_export_name(std::string_view text);
 
+// "VOLUME@SNAPSHOT". It can be the NAME of an export, whose ID is then that of the snapshot.
+struct SnapshotName {
+  std::string volume;
+  std::string snapshot;  // Empty if the text has no '@'.
+};
+
+inline bool is_snapshot_name(std::string_view text) { return text.contains('@'); }
+std::string format_snapshot_name(std::string_view volume, std::string_view snapshot);
+SnapshotName parse_snapshot_name(std::string_view text);
+
 }  // namespace catena

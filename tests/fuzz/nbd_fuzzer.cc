@@ -87,6 +87,12 @@ class NullDirectory final : public VolumeDirectory {
                                     : make_error(ErrorCode::kNotFound, "unknown volume"));
     });
   }
+  void list_earlier_snapshots(const std::string& /*name*/, const proto::ClientIdentity& /*client*/,
+                              ListCallback callback) override {
+    loop_.defer([callback = std::move(callback)]() mutable {
+      callback(make_error(ErrorCode::kNotFound, "unknown snapshot"));
+    });
+  }
   [[nodiscard]] bool needs_pinned_name(const proto::VolumeSpec& /*spec*/,
                                        const proto::ClientIdentity& /*client*/) const override {
     return false;

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/error.h"
+#include "base/interval_set.h"
+
+namespace catena {
+
+// Writes a qcow2 overlay in one pass. What it is not given reads from the backing file. Ranges are
+// aligned to get_cluster_size() and ascend.
+class Qcow2Writer {
+ public:
+  static constexpr std::size_t kMaxBackingNameSize = 1023;
+
+  // `path` must exist.
+  Qcow2Writer(const std::filesystem::path& path, std::uint64_t size_bytes);
+
+  [[nodiscard]] std::uint64_t get_cluster_size() const { return std::uint64_t{1} << cluster_bits_; }
+  Status add_data(std::uint64_t offset, ByteSpan data);
+  void add_zeroes(Interval range);
+  // With an empty `backing_name`, `qemu-img rebase -u` must add one.
+  Status finish(const std::string& backing_name, const std::string& backing_format);
+
+ private:
+  void set_entry(std::uint64_t offset, std::uint64_t entry);
+  void flush_table();
+  // Both pad to whole clusters, and return the offset in the file.
+  std::uint64_t append_bytes(ByteSpan bytes);
+  std::uint64_t append_table(const std::vector<std::uint64_t>& entries);
+  // Returns the bytes of the reference count table.
+  Interval append_reference_counts();
+  Status check_file() const;
+
+  std::filesystem::path path_;
+  std::ofstream file_;
+  std::uint64_t size_bytes_;
+  std::uint32_t cluster_bits_;
+  std::uint64_t file_size_ = 0;
+  std::vector<std::uint64_t> l1_table_;
+  std::vector<std::uint64_t> l2_table_;  // Empty, or that of l1_index_.
+  std::uint64_t l1_index_ = 0;
+};
+
+// Returns whether the file is from Qcow2Writer and has no backing file yet.
+bool is_unchained_overlay(std::ifstream& file);
+
+}  // namespace catena

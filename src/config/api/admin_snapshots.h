@@ -1,0 +1,20 @@
+#pragma once
+
+#include "config/api/admin_context.h"
+
+// The operator's requests about snapshots and clones. `context` must outlive the operations.
+namespace catena::config {
+
+Result<AdminOperation> start_snapshot_creation(const AdminContext& context,
+                                               const admin::CreateSnapshotRequest& request);
+Result<AdminOperation> start_snapshot_listing(const AdminContext& context,
+                                              const admin::VolumeName& request);
+Result<AdminOperation> start_snapshot_deletion(const AdminContext& context,
+                                               const admin::DeleteSnapshotRequest& request);
+Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
+                                             const admin::RevertSnapshotRequest& request);
+Result<AdminOperation> start_volume_cloning(const AdminContext& context,
+                                            const admin::CloneVolumeRequest& request);
+AdminResult flatten_volume(const AdminContext& context, const admin::VolumeName& request);
+
+}  // namespace catena::config

@@ -1,0 +1,145 @@
+#include "config/snapshots/snapshot_catalog.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "base/units.h"
+#include "config/chains/attachments.h"
+#include "wire/replica_limits.h"
+
+namespace catena::config {
+namespace {
+
+constexpr Duration kCleanupInterval = 20ms;
+constexpr std::uint64_t kMinFreePercent = 8;
+constexpr std::uint64_t kReservedSlotCount = 8;  // For new members.
+// A server's heartbeats count a snapshot at most this long after its admission.
+constexpr Duration kSlotReportDelay = 2s;
+
+}  // namespace
+
+SnapshotCatalog::SnapshotCatalog(EventLoop& loop, Transport& transport, Catalog& catalog,
+                                 ChainController& chains)
+    : catalog_(catalog),
+      chains_(chains),
+      jobs_(loop, transport, catalog, chains),
+      cleanup_task_(loop, kCleanupInterval, [this] { run_cleanups(); }) {}
+
+void SnapshotCatalog::handle_statuses(
+    const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& statuses) {
+  for (const proto::ReplicaStatus& status : statuses) {
+    if (status.gaps().empty() &&
+        (status.has_snapshots() || catalog_.get_snapshots().has_summary(status.volume_id()))) {
+      apply_summary(status.volume_id(), status.prepared_epoch(), status.snapshots());
+    }
+  }
+}
+
+void SnapshotCatalog::handle_report(const proto::SnapshotReport& report) {
+  apply_summary(report.volume_id(), report.epoch(), report.summary());
+  jobs_.handle_report(report);
+}
+
+void SnapshotCatalog::apply_summary(VolumeId id, Epoch epoch,
+                                    const proto::SnapshotSummary& summary) {
+  const proto::VolumeRecord* record = catalog_.find_volume(id);
+  if (record == nullptr || record->volume().is_deleted() || epoch != record->volume().epoch()) {
+    return;
+  }
+  const proto::VolumeSpec& spec = record->volume().spec();
+  if (catalog_.update_snapshot_summary(id, epoch, summary) &&
+      (spec.is_hidden() || !summary.hidden_ids().empty() || reads_parent(spec))) {
+    cleanups_.try_emplace(id);
+  }
+}
+
+SnapshotCatalog::Pin SnapshotCatalog::pin_snapshot(VolumeId id, std::uint64_t snapshot_id) {
+  const SnapshotKey key(id, snapshot_id);
+  pins_.insert(key);
+  return {this, lifetime_.guard([this, key](const void*) {
+            pins_.erase(pins_.find(key));
+            cleanups_.try_emplace(key.first);
+          })};
+}
+
+// A clone's spec is on its own servers, so a rebuild that misses those misses the reference too.
+bool SnapshotCatalog::may_have_unknown_clones() const {
+  return catalog_.get_cluster().rebuild_time() != 0 &&
+         (!chains_.get_table().unknown_volumes.empty() || !catalog_.list_missed_servers().empty());
+}
+
+bool SnapshotCatalog::is_removable(VolumeId id, std::uint64_t snapshot_id) const {
+  return !catalog_.get_snapshots().has_clones(id, snapshot_id) &&
+         !pins_.contains({id, snapshot_id}) && !may_have_unknown_clones();
+}
+
+bool SnapshotCatalog::has_readers(VolumeId id) const {
+  const auto pin = pins_.lower_bound({id, 0});
+  return catalog_.get_snapshots().count_cloned_snapshots(id) != 0 ||
+         (pin != pins_.end() && pin->first == id);
+}
+
+Status check_member_space(const ChainTable& chains, VolumeId id) {
+  for (const proto::Member& member : chains.get_volume(id).record.volume().members()) {
+    const ServerState& server = chains.get_server(NodeId{member.server()});
+    const proto::SpaceStatus& space = server.heartbeat.space();
+    const std::uint64_t free_bytes =
+        space.capacity_bytes() - std::min(space.capacity_bytes(), space.used_bytes());
+    if (100 * free_bytes < kMinFreePercent * space.capacity_bytes()) {
+      return make_error(ErrorCode::kNoSpace, "{} has {} of {} free, less than {}%", server.id,
+                        format_size(free_bytes), format_size(space.capacity_bytes()),
+                        kMinFreePercent);
+    }
+  }
+  return {};
+}
+
+Status SnapshotCatalog::admit_snapshot(VolumeId id) {
+  CATENA_RETURN_IF_ERROR(check_member_space(chains_.get_table(), id));
+  const auto& members = catalog_.get_volume(id).volume().members();
+  for (const proto::Member& member : members) {
+    CATENA_RETURN_IF_ERROR(check_slots(chains_.get_table().get_server(NodeId{member.server()})));
+  }
+  for (const proto::Member& member : members) {
+    creation_times_[NodeId{member.server()}].push_back(catalog_.get_time());
+  }
+  return {};
+}
+
+Status SnapshotCatalog::check_slots(const ServerState& server) {
+  if (server.heartbeat.space().capacity_bytes() == 0) {
+    return make_error(ErrorCode::kUnavailable, "{} has not reported its space yet", server.id);
+  }
+  const TimePoint now = catalog_.get_time();
+  std::deque<TimePoint>& times = creation_times_[server.id];
+  times.erase(times.begin(), std::ranges::lower_bound(times, now - kSlotReportDelay));
+  const std::uint64_t slot_count = server.heartbeat.space().max_replica_count();
+  const std::uint64_t taken_count = server.heartbeat.replica_count() + kReservedSlotCount;
+  if (taken_count + (kSlotsPerSnapshot * times.size()) >= slot_count) {
+    return make_error(taken_count >= slot_count ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+                      "{} holds its maximum number of replicas and snapshots", server.id);
+  }
+  return {};
+}
+
+void SnapshotCatalog::delete_volume(VolumeId id) {
+  const proto::SnapshotSummary& summary = catalog_.get_snapshots().get_summary(id);
+  const bool has_snapshots = summary.snapshot_count() != 0 || !summary.hidden_ids().empty();
+  if (!has_readers(id) && !(has_snapshots && may_have_unknown_clones())) {
+    catalog_.reserve_name(id, list_last_members(chains_.get_table().get_volume(id)));
+    chains_.delete_volume(id);
+    return;
+  }
+  count_probe("config.parent_hidden");
+  catalog_.change_volume(id, VolumeWrite::kForMembers, [](proto::VolumeRecord& record) {
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+    spec.set_is_hidden(true);
+    spec.set_is_read_only(true);
+    if (spec.has_parent()) {
+      spec.mutable_parent()->clear_is_flattening();
+    }
+  });
+  cleanups_.try_emplace(id);
+}
+
+}  // namespace catena::config

@@ -1,0 +1,136 @@
+#include "gateway/clone_attachment.h"
+
+#include <algorithm>
+
+#include "base/block.h"
+#include "base/probe.h"
+#include "gateway/volume_client.h"
+
+namespace catena {
+namespace {
+
+bool has_whole_blocks(Interval range) { return (range.begin | range.end) % kBlockSize == 0; }
+
+}  // namespace
+
+CloneAttachment::CloneAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
+                                 ParentReaders& parents)
+    : VolumeAttachment(loop, volume, session),
+      reader_(parents, volume, {},
+              [this](GuestRequest request) {
+                request.is_prepaid = request.kind == RequestKind::kQueryChanges;
+                submit_request(std::move(request));
+              }),
+      writes_(session.clone_writes != nullptr ? session.clone_writes
+                                              : std::make_shared<WriteList>()) {
+  session.clone_writes = writes_;
+}
+
+CloneAttachment::~CloneAttachment() {
+  writes_->remove_if([this](const CloneWrite& write) { return write.attachment == this; });
+  start_waiting_writes();
+}
+
+Attachment::Completion CloneAttachment::track_request(Completion completion) {
+  handle_request_started();
+  return [this, completion = std::move(completion)](IoResult result) mutable {
+    handle_request_finished();
+    completion(std::move(result));
+  };
+}
+
+void CloneAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
+  reader_.read({offset, offset + length}, track_request(std::move(completion)));
+}
+
+void CloneAttachment::query_allocation(std::uint64_t offset, std::uint64_t length,
+                                       std::uint32_t max_range_count, Completion completion) {
+  reader_.query_allocation({offset, offset + length}, max_range_count,
+                           track_request(std::move(completion)));
+}
+
+// Only a partial block can be refused and sent again, so each is a request of its own.
+void CloneAttachment::submit_write(RequestKind kind, Interval range, Buffer data,
+                                   Completion completion) {
+  if ((has_whole_blocks(range) && writes_->empty()) ||
+      check_range(range, get_spec().size_bytes()) != IoStatus::kOk) {
+    VolumeAttachment::submit_write(kind, range, std::move(data), std::move(completion));
+    return;
+  }
+  const std::uint64_t whole_begin = std::min(count_blocks(range.begin) * kBlockSize, range.end);
+  const std::uint64_t whole_end = std::max(range.end - (range.end % kBlockSize), whole_begin);
+  std::vector<Interval> parts{
+      {range.begin, whole_begin}, {whole_begin, whole_end}, {whole_end, range.end}};
+  std::erase_if(parts, [](Interval part) { return part.begin == part.end; });
+  const auto join = join_completions(parts.size(), track_request(std::move(completion)));
+  for (const Interval part : parts) {
+    queue_write(kind, part, data.empty() ? data : data.take_prefix(part.end - part.begin), join);
+  }
+}
+
+void CloneAttachment::queue_write(RequestKind kind, Interval range, Buffer data,
+                                  Completion completion) {
+  const auto write = writes_->insert(writes_->end(), {this, range});
+  Callback start = [this, write, kind, range, data = std::move(data),
+                    completion = std::move(completion)]() mutable {
+    if (has_whole_blocks(range)) {
+      writes_->erase(write);
+      VolumeAttachment::submit_write(kind, range, std::move(data), std::move(completion));
+      return;
+    }
+    write_partial_block(kind, range, data, /*has_filled_block=*/false,
+                        [this, write, completion = std::move(completion)](IoResult result) mutable {
+                          writes_->erase(write);
+                          start_waiting_writes();
+                          completion(std::move(result));
+                        });
+  };
+  if (must_wait(write)) {
+    count_probe("gateway.clone_write_ordered");
+    write->start = std::move(start);
+  } else {
+    start();
+  }
+}
+
+bool CloneAttachment::must_wait(WriteList::const_iterator write) const {
+  return std::any_of(writes_->cbegin(), write, [&](const CloneWrite& earlier) {
+    return earlier.attachment != write->attachment && earlier.range.overlaps(write->range);
+  });
+}
+
+void CloneAttachment::start_waiting_writes() {
+  for (auto next = writes_->begin(); next != writes_->end();) {
+    if (const auto write = next++; write->start && !must_wait(write)) {
+      std::exchange(write->start, nullptr)();
+    }
+  }
+}
+
+void CloneAttachment::write_partial_block(RequestKind kind, Interval range, const Buffer& data,
+                                          bool has_filled_block, Completion completion) {
+  auto handle_result = [this, kind, range, data, has_filled_block,
+                        completion = std::move(completion)](IoResult result) mutable {
+    if (result.status != IoStatus::kNeedsParent || has_filled_block) {
+      result.status = result.status == IoStatus::kNeedsParent ? IoStatus::kNoParent : result.status;
+      completion(std::move(result));
+      return;
+    }
+    count_probe("gateway.partial_block_filled");
+    const std::uint64_t offset = range.begin - (range.begin % kBlockSize);
+    reader_.fill_blocks(
+        {offset, offset + kBlockSize},
+        [this, kind, range, data, completion = std::move(completion)](IoResult filled) mutable {
+          // The parent is also gone if a flattening has just copied the block.
+          if (filled.status == IoStatus::kOk || filled.status == IoStatus::kNoParent) {
+            write_partial_block(kind, range, data, /*has_filled_block=*/true,
+                                std::move(completion));
+          } else {
+            completion(std::move(filled));
+          }
+        });
+  };
+  VolumeAttachment::submit_write(kind, range, data, std::move(handle_result));
+}
+
+}  // namespace catena

@@ -44,11 +44,19 @@ void set_action(CLI::App& command, std::function<Status()> action) {
   });
 }
 
-void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action) {
+void add_cluster_option(CLI::App& command) {
   command.add_option("--cluster", "The cluster file; default $CATENA_CLUSTER")->type_name("FILE");
+}
+
+Result<ClusterConfig> load_selected_cluster(const CLI::App& command) {
+  CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path, find_cluster_file(command));
+  return load_cluster_config(path);
+}
+
+void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action) {
+  add_cluster_option(command);
   set_action(command, [&command, action = std::move(action)]() -> Status {
-    CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path, find_cluster_file(command));
-    CATENA_ASSIGN_OR_RETURN(const ClusterConfig cluster, load_cluster_config(path));
+    CATENA_ASSIGN_OR_RETURN(const ClusterConfig cluster, load_selected_cluster(command));
     return action(cluster);
   });
 }

@@ -32,7 +32,10 @@ CLI::App& get_command_group(CLI::App& parent, const std::string& name,
 
 // Runs `action` after the command line has been parsed, if it selected `command`.
 void set_action(CLI::App& command, std::function<Status()> action);
-// Like set_action, with the file that --cluster or else $CATENA_CLUSTER names.
+void add_cluster_option(CLI::App& command);
+// Loads the file that this option or else $CATENA_CLUSTER names.
+Result<ClusterConfig> load_selected_cluster(const CLI::App& command);
+// Like set_action, with that option and its file.
 void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action);
 
 // Adds an option that passes what `parse` returns to `set_value`, or else fails with its error.

@@ -17,6 +17,7 @@ struct GatewayEndpoint {
   std::string nbd_address;
   std::string nbd_tls_address;
   std::filesystem::path nbd_socket_link;
+  std::string nvme_address;
 };
 
 // The operator's cluster.toml.

@@ -65,6 +65,7 @@ struct GatewaySettings {
   std::string nbd_address;         // TCP without authentication; loopback only.
   bool nbd_owner_only = false;     // Admits only the gateway's user and root on nbd_address.
   std::string nbd_tls_address;     // TCP that requires TLS and a tenant's credential.
+  std::string nvme_address;        // NVMe/TCP on loopback, for root and the gateway's user.
   std::uint32_t thread_count = 4;  // At most kMaxShardCount.
 
   bool operator==(const GatewaySettings&) const = default;

@@ -59,11 +59,18 @@ enum class MessageType : std::uint16_t {
   kCommitQueryReply = 53,      // CommitQuery
   kHandover = 54,              // proto::Handover
   kHandoverReply = 55,         // proto::Handover
+  kFlattenStep = 100,       // proto::FlattenStep
+  kFlattenStepReply = 101,  // proto::FlattenStep
 
   // Failure detection.
   kProbeRequest = 56,  // ProbeRequest
   kHealthReport = 57,  // proto::HealthReport
   kHealthPolicy = 58,  // proto::HealthPolicy
+
+  // Exclusions.
+  kExclusionNotice = 120,   // proto::ExclusionNotice, from the leader to a gateway
+  kExclusionRequest = 121,  // ExclusionRequest, from a gateway to a survivor
+  kExclusionRefusal = 122,  // The same, returned
 
   // Between config replicas.
   kConfigPeer = 64,  // Defined by the config service.

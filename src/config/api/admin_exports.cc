@@ -39,8 +39,8 @@ const proto::NvmeExport* find_host_export(const proto::VolumeSpec& spec, const R
 }
 
 // Returns a UUID of version 4.
-std::string generate_uuid(EventLoop& loop) {
-  const std::array<std::uint64_t, 2> words = {loop.get_random(), loop.get_random()};
+std::string generate_uuid(Catalog& catalog) {
+  const std::array<std::uint64_t, 2> words = {catalog.get_random(), catalog.get_random()};
   std::string uuid(to_string_view(get_object_bytes(words)));
   uuid[6] = static_cast<char>((static_cast<std::uint8_t>(uuid[6]) & 0x0fU) | 0x40U);
   uuid[8] = static_cast<char>((static_cast<std::uint8_t>(uuid[8]) & 0x3fU) | 0x80U);
@@ -82,7 +82,7 @@ Status add_export(const AdminContext& context, const proto::VolumeSpec& spec,
     table.set_last_number(table.last_number() + 1);
     proto::NvmeExport& entry = *table.add_exports();
     entry.set_number(table.last_number());
-    entry.set_uuid(generate_uuid(context.zone.loop));
+    entry.set_uuid(generate_uuid(context.catalog));
     entry.set_host(request.host());
     entry.set_host_nqn(request.host_nqn());
     entry.set_has_handover(request.handover());

@@ -1,5 +1,7 @@
 #include "nbd/server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -12,18 +14,22 @@ namespace {
 constexpr std::size_t kMaxTlsNegotiationCount = 1024;
 constexpr std::size_t kMaxLocalNegotiationCount = 4096;
 constexpr std::ptrdiff_t kMaxListingsPerTenant = 4;
+constexpr Duration kStallCheckInterval = 1s;
+constexpr int kMaxStalledCheckCount = 10;
+constexpr double kLogLinesPerSecond = 2;
+constexpr double kMaxLogBurst = 20;
 
 }  // namespace
 
 Server::Server(UringLoop& loop, VolumeDirectory& directory, MemoryBudget& memory_budget,
-               FrontEndStatistics& statistics, ServerSelector select_server)
+               ServerSelector select_server)
     : loop_(loop),
       directory_(directory),
       memory_budget_(memory_budget),
-      statistics_(statistics),
       select_server_(std::move(select_server)),
-      log_budget_(loop),
+      log_budget_(kLogLinesPerSecond, kMaxLogBurst, loop.get_time()),
       stall_timer_(loop) {
+  log_budget_.fill();
   close_stalled_connections();
 }
 
@@ -102,7 +108,7 @@ void Server::close_stalled_connections() {
   std::vector<Connection*> dead;
   for (const auto& [volume, connections] : connections_) {
     for (const auto& connection : connections) {
-      if (connection->check_stalled()) {
+      if (connection->count_stalled_checks() >= kMaxStalledCheckCount) {
         stalled.push_back(connection.get());
       } else if (connection->has_dead_client_host()) {
         dead.push_back(connection.get());
@@ -113,13 +119,17 @@ void Server::close_stalled_connections() {
     remove_connection(connection);
   }
   for (Connection* connection : stalled) {
-    report_stalled_client(connection->get_volume_id(), statistics_);
+    spdlog::warn(
+        "closing a connection to volume id={}: others have waited {} s for its memory, and its "
+        "client neither finishes its write nor reads its replies",
+        connection->get_volume_id(), kMaxStalledCheckCount);
+    ++statistics_.stalled_connection_count;
     remove_connection(connection);
   }
   for (const VolumeId volume : connections_ | std::views::keys) {
     start_waiting_connections(volume);
   }
-  stall_timer_.start(StalledClientDetector::kCheckInterval, [this] { close_stalled_connections(); });
+  stall_timer_.start(kStallCheckInterval, [this] { close_stalled_connections(); });
 }
 
 void Server::transfer_negotiation(Negotiation* negotiation, DetachedStream stream,

@@ -1,1 +1,0 @@
-catena_add_component(front_end DEPENDS catena_gateway TEST_DEPENDS catena_sim_runtime)

@@ -1,1 +1,0 @@
-catena_add_component(nvme DEPENDS catena_front_end)

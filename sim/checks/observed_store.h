@@ -47,6 +47,9 @@ class ObservedStore final : public Store {
   [[nodiscard]] std::uint64_t get_used_blocks(VolumeId volume) const override {
     return store_->get_used_blocks(volume);
   }
+  [[nodiscard]] std::uint64_t get_min_used_blocks(VolumeId volume) const override {
+    return store_->get_min_used_blocks(volume);
+  }
   [[nodiscard]] std::vector<LayerUsage> get_layer_usage(VolumeId volume) const override {
     return store_->get_layer_usage(volume);
   }

@@ -201,14 +201,14 @@ void RecoveryAccount::set_missing_blocks(std::uint64_t block_count) {
   update_claim(claim_.reserved_blocks);
 }
 
-// The count of a busy replica also rises and falls with each overwrite, so only a new peak is
-// growth.
+// The store counts an overwritten block until it has read the old entry, so only a new peak of the
+// lower bound is growth.
 void RecoveryAccount::record_growth() {
   if (missing_blocks_ == 0 && claim_.reserved_blocks == 0) {
     return;
   }
   const std::uint64_t growth =
-      subtract_saturating(ledger_.store_.get_used_blocks(volume_), peak_used_blocks_);
+      subtract_saturating(ledger_.store_.get_min_used_blocks(volume_), peak_used_blocks_);
   peak_used_blocks_ += growth;
   missing_blocks_ = subtract_saturating(missing_blocks_, growth);
   update_claim(subtract_saturating(claim_.reserved_blocks, growth));

@@ -99,6 +99,15 @@ TEST_F(DeferralTest, IdleStoreReleasesTheOverwrittenBlocks) {
   EXPECT_EQ(get_used_blocks(), kBlockCount);
 }
 
+TEST_F(DeferralTest, OverwritesNeverRaiseTheLowerBoundOfUsedBlocks) {
+  for (int round = 0; round < 100; ++round) {
+    overwrite_blocks(10);
+    ASSERT_LE(store->get_min_used_blocks(kVolume), kBlockCount);
+  }
+  world.run_for(2s);
+  EXPECT_EQ(store->get_min_used_blocks(kVolume), kBlockCount);
+}
+
 TEST_F(DeferralTest, TrimFreesItsBlocksWhileWritesContinue) {
   overwrite_blocks(1000);
   write({kBlockCount / 2, kBlockCount}, false);

@@ -245,6 +245,14 @@ std::uint64_t DiskStore::get_used_blocks(VolumeId volume) const {
   return estimate_live_blocks(get_maps(volume));
 }
 
+std::uint64_t DiskStore::get_min_used_blocks(VolumeId volume) const {
+  std::uint64_t block_count = 0;
+  for (const auto& map : get_maps(volume)) {
+    block_count += map->used_blocks - map->overlay_data_count;
+  }
+  return block_count;
+}
+
 std::vector<LayerUsage> DiskStore::get_layer_usage(VolumeId volume) const {
   std::vector<LayerUsage> usage;
   if (const StoredReplica* replica = state_->replicas.find(volume)) {

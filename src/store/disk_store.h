@@ -40,6 +40,7 @@ class DiskStore final : public Store {
   std::vector<RecoveredReplica> take_recovered_replicas() override { return std::move(recovered_); }
   [[nodiscard]] SpaceUsage get_space_usage() const override;
   [[nodiscard]] std::uint64_t get_used_blocks(VolumeId volume) const override;
+  [[nodiscard]] std::uint64_t get_min_used_blocks(VolumeId volume) const override;
   [[nodiscard]] std::vector<LayerUsage> get_layer_usage(VolumeId volume) const override;
   [[nodiscard]] std::uint64_t count_free_slots() const override;
   [[nodiscard]] bool has_map_space(VolumeId volume) const override;

@@ -210,6 +210,8 @@ class Store {
   // Exact when the store is idle. Under load it may include recently overwritten blocks, and lack
   // new ones up to 1/32 of the result. Tenants are charged by it, so it has no lasting excess.
   [[nodiscard]] virtual std::uint64_t get_used_blocks(VolumeId volume) const = 0;
+  // A lower bound of it, which no overwrite raises. Exact when the store is idle.
+  [[nodiscard]] virtual std::uint64_t get_min_used_blocks(VolumeId volume) const = 0;
   // Returns the same for each layer, oldest first, or nothing if the replica does not exist.
   [[nodiscard]] virtual std::vector<LayerUsage> get_layer_usage(VolumeId volume) const = 0;
   // Returns for how many more replicas and snapshots the metadata area has space. A deleted

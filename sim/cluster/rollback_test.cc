@@ -83,7 +83,8 @@ TEST_F(RollbackTest, TwoOldDisksWaitForTheThirdMember) {
 
   start_servers();
   check_healing();
-  EXPECT_EQ(get_record().rollbacks_size(), 0);
+  EXPECT_FALSE(get_record().has_data_loss());
+  ASSERT_EQ(get_record().rollbacks_size(), 1);  // Every member has restarted.
 }
 
 TEST_F(RollbackTest, TwoDisksBelowTheRecordedCommitIndexWaitBesideABlankOne) {

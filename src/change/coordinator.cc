@@ -88,11 +88,9 @@ bool ChangeCoordinator::reconcile(LogIndex known_commit_index) {
   }
   log_ = choose_log(*longest_log);
   is_loss_accepted_ = !has_complete_log(participants_, last_epoch, known_commit_index);
-  // The disk of a member that is no witness may return.
-  is_log_proven_ = has_running_witness(participants_, last_epoch) ||
-                   count_intact_witnesses(participants_, last_epoch) ==
-                       std::ranges::count_if(participants_, &Participant::was_member);
-  if (is_rebuilt_ || is_loss_accepted_ || !is_log_proven_) {
+  // Every restarted witness may run on a copy of its disk, and the original may return.
+  const bool is_log_proven = last_epoch == 0 || has_running_witness(participants_, last_epoch);
+  if (is_rebuilt_ || is_loss_accepted_ || !is_log_proven) {
     set_rollback(log_->last_index);
   }
   return true;

@@ -56,8 +56,6 @@ class ChangeCoordinator {
   bool reconcile(LogIndex known_commit_index = 0);
   // Returns whether the log was chosen only because the operator has accepted a loss.
   [[nodiscard]] bool is_loss_accepted() const { return is_loss_accepted_; }
-  // Returns whether the witnesses show that the log has every acknowledged write.
-  [[nodiscard]] bool is_log_proven() const { return is_log_proven_; }
   // Starts it with a log that the operator has accepted.
   void impose_log(const Reconciliation& log, LogIndex last_valid_index, NodeId salvaged_server);
   // Both are decided once, at the start of the prepare phase.
@@ -81,7 +79,6 @@ class ChangeCoordinator {
   std::uint64_t size_bytes_ = 0;
   bool is_rebuilt_;
   bool is_loss_accepted_ = false;
-  bool is_log_proven_ = false;
   std::vector<Participant> participants_;
   std::size_t member_count_ = 0;
   std::optional<Reconciliation> log_;

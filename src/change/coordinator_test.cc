@@ -72,7 +72,7 @@ TEST_F(ChangeCoordinatorTest, LeavingMemberIsTheSourceOfALongerLogIfTheOthersHav
   ASSERT_TRUE(coordinator_.reconcile());
 
   EXPECT_EQ(NodeId{coordinator_.make_prepare().source()}, make_server(0));
-  EXPECT_FALSE(coordinator_.get_rollback());
+  EXPECT_EQ(coordinator_.get_rollback().value_or(proto::Rollback()).last_index(), 8);
 }
 
 TEST_F(ChangeCoordinatorTest, ConfirmationMakesARollbackEvenIfEveryMemberHasReported) {

@@ -53,7 +53,8 @@ void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback,
   if (rollbacks.size() <= kMaxRollbackCount) {
     return;
   }
-  // Counts the full and then all replicas between the rollbacks at `index - 1` and `index`.
+  // Counts the full and then all replicas between the rollbacks at `index - 1` and `index`. An
+  // unknown disk can lie between them only if an epoch was activated there.
   const auto count_affected_replicas = [&](int index) {
     std::pair counts(0, 0);
     for (const proto::RetainedReplica& replica : retained) {
@@ -63,7 +64,8 @@ void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback,
         ++counts.second;
       }
     }
-    return counts;
+    return std::pair(counts,
+                     rollbacks[index - 1].previous_epoch() != rollbacks[index].previous_epoch());
   };
   const int index =
       std::ranges::min(std::views::iota(1, rollbacks.size()), {}, count_affected_replicas);

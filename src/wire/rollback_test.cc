@@ -69,5 +69,20 @@ TEST(RollbackTest, ReplicaStaysDivergentAfterAnyNumberOfLaterRollbacks) {
       is_divergent({.prepared_epoch = 10, .known_epoch = 10, .commit_index = 100}, rollbacks));
 }
 
+TEST(RollbackTest, RepeatedAttemptsOfOneChangeAreMergedFirst) {
+  Rollbacks rollbacks;
+  append_rollback(rollbacks, make_rollback(10, 100));
+  for (std::uint64_t epoch = 21; epoch <= 50; ++epoch) {
+    proto::Rollback attempt = make_rollback(20, 200);
+    attempt.set_epoch(epoch);
+    append_rollback(rollbacks, attempt);
+  }
+
+  EXPECT_FALSE(
+      is_divergent({.prepared_epoch = 20, .known_epoch = 20, .commit_index = 200}, rollbacks));
+  EXPECT_TRUE(
+      is_divergent({.prepared_epoch = 20, .known_epoch = 20, .commit_index = 201}, rollbacks));
+}
+
 }  // namespace
 }  // namespace catena

@@ -131,7 +131,6 @@ def test_three_old_disks_wait_for_an_original_one(cluster):
 
 
 @pytest.mark.parametrize("blank_disk_count", [0, 1], ids=["three_old", "two_old_one_blank"])
-@pytest.mark.open_bug("three_old")
 def test_old_disks_in_the_window_lose_writes_and_a_current_disk_reports_it(cluster,
                                                                            blank_disk_count):
     """The first case of "What no system can prevent" in docs/guarantees.md. The images and "B" date

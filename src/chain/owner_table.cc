@@ -9,7 +9,7 @@
 namespace catena {
 namespace {
 
-static_assert(sizeof(OwnerTable::State) == 184);
+static_assert(sizeof(OwnerTable::State) == 208);
 static_assert(std::has_unique_object_representations_v<OwnerTable::State>);
 
 proto::Writer describe_client(const OwnerTable::Client& client) {
@@ -62,6 +62,7 @@ void OwnerTable::apply(const Record& record) {
       break;
     case RecordKind::kOpenClient:
       ++state_.client_count;
+      add_client(tag.gateway);
       break;
     case RecordKind::kAcquire:
       state_.version = record.index;
@@ -115,6 +116,10 @@ ReplyStatus OwnerTable::check_writer(const WriteRequest& request) const {
   return sessions_->is_fenced(*session) ? ReplyStatus::kFenced : ReplyStatus::kOk;
 }
 
+NodeId OwnerTable::find_reader_gateway() const {
+  return may_be_reader(state_.newest_client.number) ? state_.newest_client.gateway : NodeId::kNone;
+}
+
 void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
   status.set_written_bytes(get_written_blocks() * kBlockSize);
   status.set_attachment_sequence(get_attachment_sequence());
@@ -123,6 +128,8 @@ void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
       *status.mutable_owner() = describe_owner();
       status.add_session_gateways(status.owner().gateway());
     }
+    status.set_reader_gateway(std::to_underlying(find_reader_gateway()));
+    status.set_has_other_reader_gateways(may_be_reader(state_.other_gateway_client_number));
     return;
   }
   if (const Session* writer = sessions_->find_writer()) {
@@ -174,7 +181,22 @@ void OwnerTable::end_sessions(LogIndex index) {
     state_.imported_client = writer->client;
     state_.imported_generation = writer->generation;
   }
+  for (const NodeId gateway : sessions_->list_attached_gateways()) {
+    add_client(gateway);
+  }
   sessions_.reset();
+}
+
+void OwnerTable::add_client(NodeId gateway) {
+  if (gateway != state_.newest_client.gateway) {
+    state_.other_gateway_client_number = state_.newest_client.number;
+  }
+  state_.newest_client = {.number = state_.client_count, .gateway = gateway};
+}
+
+bool OwnerTable::may_be_reader(std::uint64_t client_number) const {
+  return client_number != 0 && client_number >= state_.min_client_number &&
+         client_number != state_.last_writer.number;
 }
 
 void OwnerTable::apply_write(const Record& record) {

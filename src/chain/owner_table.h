@@ -54,6 +54,10 @@ class OwnerTable {
     std::uint32_t imported_generation = 0;
 
     std::uint32_t owner_never_expires = 0;
+
+    // A client that only reads leaves no other trace, and its gateway may be down.
+    Client newest_client;
+    std::uint64_t other_gateway_client_number = 0;  // The highest of any other gateway.
   };
 
   using Encoding = SessionTable::Encoding;
@@ -79,6 +83,8 @@ class OwnerTable {
   [[nodiscard]] bool has_applied(const RecordTag& tag) const;
   // Returns kOk if the write may be appended next.
   [[nodiscard]] ReplyStatus check_writer(const WriteRequest& request) const;
+  // Returns the gateway of the newest client, or kNone if that is outdated or has written last.
+  [[nodiscard]] NodeId find_reader_gateway() const;
   void fill_status(proto::ReplicaStatus& status) const;
 
   // The remaining functions require that the sessions have ended.
@@ -96,6 +102,8 @@ class OwnerTable {
 
  private:
   void end_sessions(LogIndex index);
+  void add_client(NodeId gateway);
+  [[nodiscard]] bool may_be_reader(std::uint64_t client_number) const;
   void apply_write(const Record& record);
   void apply_attachment(LogIndex index, const OwnerTag& tag);
   void end_acquisition();

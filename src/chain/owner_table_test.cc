@@ -27,8 +27,8 @@ class OwnerTableTest : public testing::Test {
 
   void end_sessions() { apply(OwnerTag{.kind = RecordKind::kEndSessions}); }
 
-  std::uint64_t open_client() {
-    apply(OwnerTag{.kind = RecordKind::kOpenClient});
+  std::uint64_t open_client(NodeId gateway = kFirstGateway) {
+    apply(OwnerTag{.gateway = gateway, .kind = RecordKind::kOpenClient});
     return table_.get_state().client_count;
   }
 
@@ -159,6 +159,24 @@ TEST_F(OwnerTableTest, ClosedWritingSessionLeavesNoOwner) {
   end_sessions();
   EXPECT_EQ(table_.get_state().owner.number, 0);
   EXPECT_FALSE(table_.is_outdated(table_.get_imported_number(kFirstGateway, 11, 1), 0));
+}
+
+TEST_F(OwnerTableTest, StatusNamesTheGatewaysOfReadersUntilAWriterOutdatesThem) {
+  const auto get_readers = [this] {
+    proto::ReplicaStatus status;
+    table_.fill_status(status);
+    return std::pair(NodeId{status.reader_gateway()}, status.has_other_reader_gateways());
+  };
+  end_sessions();
+  EXPECT_EQ(get_readers(), std::pair(NodeId::kNone, false));
+  open_client();
+  open_client();
+  EXPECT_EQ(get_readers(), std::pair(kFirstGateway, false));
+  open_client(kSecondGateway);
+  open_client(kSecondGateway);
+  EXPECT_EQ(get_readers(), std::pair(kSecondGateway, true));
+  acquire_and_write(open_client());
+  EXPECT_EQ(get_readers(), std::pair(NodeId::kNone, false));
 }
 
 TEST_F(OwnerTableTest, TruncatedEncodingIsRefused) {

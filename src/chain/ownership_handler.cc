@@ -110,9 +110,11 @@ template <typename Tag>
 void OwnershipHandler::append_tag(const Tag& tag) {
   Record record;
   set_tag(record, tag);
+  const NodeId reader_gateway = table_.find_reader_gateway();
   append(std::move(record));
-  // The config service learns from the status who owns the volume.
-  if (tag.kind != RecordKind::kBarrier && tag.kind != RecordKind::kOpenClient) {
+  // The config service learns from the status who owns the volume, and where it is read.
+  if (tag.kind == RecordKind::kOpenClient ? table_.find_reader_gateway() != reader_gateway
+                                          : tag.kind != RecordKind::kBarrier) {
     replicator_.wait_for_commit(log_.get_last_index(),
                                 [this] { context_.host.report_status(position_.volume); });
   }
@@ -164,7 +166,8 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
   const OwnerTable::State& state = table_.get_state();
   switch (request.operation()) {
     case OwnershipRequest::OPEN:
-      append_tag(OwnerTag{.kind = RecordKind::kOpenClient});
+      append_tag(OwnerTag{.gateway = strip_shard(NodeId{request.gateway()}),
+                          .kind = RecordKind::kOpenClient});
       reply.set_client_number(state.client_count);
       break;
     case OwnershipRequest::IMPORT:

@@ -54,7 +54,7 @@ struct OwnerTag {
   std::uint64_t number = 0;         // Of the client; for kAttach, the attachment sequence.
   std::uint32_t process_id = 0;     // For kAcquire, as is the next field.
   std::uint32_t never_expires = 0;
-  NodeId gateway = NodeId::kNone;       // For kAcquire, kRelease and kAttach. Without its shard.
+  NodeId gateway = NodeId::kNone;       // Of the client or attachment. Without its shard.
   NodeId reply_server = NodeId::kNone;  // Always kNone: the head answers.
   RecordKind kind = RecordKind::kBarrier;
   std::uint32_t reserved = 0;

@@ -21,6 +21,20 @@ bool is_owner_known(const ChainTable& chains, const VolumeState& volume) {
   return record.is_deleted() || std::ranges::any_of(record.members(), is_reachable);
 }
 
+// Returns the gateways whose last report had a client of `volume`, and those of `unreported` that
+// may have opened one since.
+std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const VolumeState& volume,
+                                              std::span<const NodeId> unreported) {
+  std::vector<NodeId> gateways =
+      chains.gateways.list_lost_gateways(volume.id, volume.outdating_time);
+  std::ranges::copy_if(unreported, std::back_inserter(gateways), [&](NodeId gateway) {
+    return (gateway == volume.reader_gateway || volume.has_other_reader_gateways) &&
+           !chains.gateways.has_reported_since(gateway, volume.reader_time) &&
+           std::ranges::count(gateways, gateway) == 0;
+  });
+  return gateways;
+}
+
 }  // namespace
 
 void apply_session_report(const ChainTable& chains, VolumeState& volume,
@@ -35,6 +49,12 @@ void apply_session_report(const ChainTable& chains, VolumeState& volume,
     volume.written_bytes = status.written_bytes();
     volume.attachment_sequence = status.attachment_sequence();
     volume.outdating_time = chains.get_time();
+  }
+  if (volume.reader_gateway != NodeId{status.reader_gateway()} ||
+      volume.has_other_reader_gateways != status.has_other_reader_gateways()) {
+    volume.reader_gateway = NodeId{status.reader_gateway()};
+    volume.has_other_reader_gateways = status.has_other_reader_gateways();
+    volume.reader_time = chains.get_time();
   }
   volume.owner_gateway = NodeId{status.owner().gateway()};
   volume.owner_process_id = status.owner().process_id();
@@ -68,9 +88,11 @@ std::vector<NodeId> list_attached_gateways(const ChainTable& chains, const Volum
 
 Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume) {
   const bool is_known = is_owner_known(chains, volume);
-  const std::vector<NodeId> gateways =
-      is_known ? chains.gateways.list_lost_gateways(volume.id, volume.outdating_time)
-               : chains.gateways.list_unreported_gateways(chains.get_time() - kMaxGatewayReportAge);
+  std::vector<NodeId> gateways =
+      chains.gateways.list_unreported_gateways(chains.get_time() - kMaxGatewayReportAge);
+  if (is_known) {
+    gateways = list_lost_client_gateways(chains, volume, gateways);
+  }
   if (gateways.empty() || volume.record.volume().is_deleted()) {
     return {};
   }

@@ -108,6 +108,9 @@ struct VolumeState {
   std::uint64_t attachment_sequence = 0;
   // When one of those two was last seen to change, which outdates the clients that only read.
   TimePoint outdating_time = kDistantPast;
+  NodeId reader_gateway = NodeId::kNone;  // This and the next are as in ReplicaStatus.
+  bool has_other_reader_gateways = false;
+  TimePoint reader_time = kDistantPast;  // When those two were last seen to change.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};

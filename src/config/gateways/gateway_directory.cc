@@ -26,8 +26,9 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
   entry.shard_count = request.shard_count();
   if (request.complete_subscription_id() == entry.subscription_id) {
     entry.report_time = loop_.get_time();
-    const NodeId last_shard = make_node_id(Role::kGateway, get_number(gateway),
-                                           std::clamp(entry.shard_count, 1U, kMaxShardCount) - 1);
+    const std::uint32_t shard_count = std::clamp(entry.shard_count, 1U, kMaxShardCount);
+    last_reports_[gateway] = {loop_.get_time(), shard_count};
+    const NodeId last_shard = make_node_id(Role::kGateway, get_number(gateway), shard_count - 1);
     std::erase_if(lost_shards_, [&](const auto& lost) {
       return lost.first == gateway ||
              (strip_shard(lost.first) == strip_shard(gateway) && lost.first > last_shard);
@@ -234,6 +235,19 @@ std::uint32_t GatewayDirectory::count_shards(NodeId gateway) const {
 
 std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) const {
   return list_gateways_behind([time](const Gateway& shard) { return shard.report_time < time; });
+}
+
+bool GatewayDirectory::has_reported_since(NodeId gateway, TimePoint time) const {
+  std::uint32_t shard_count = 1;
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+    const auto report =
+        last_reports_.find(make_node_id(Role::kGateway, get_number(gateway), shard));
+    if (report == last_reports_.end() || report->second.time < time) {
+      return false;
+    }
+    shard_count = report->second.shard_count;
+  }
+  return true;
 }
 
 std::vector<NodeId> GatewayDirectory::list_outdated_gateways(std::uint64_t revision) const {

@@ -58,7 +58,10 @@ class GatewayDirectory {
   [[nodiscard]] std::vector<NodeId> list_subscribed_shards(VolumeId volume) const;
   // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
   [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
-  // Returns those that have not reported credentials of `revision` or later.
+  // Returns whether every shard of `gateway` has reported at `time` or later, even if it is down
+  // now.
+  [[nodiscard]] bool has_reported_since(NodeId gateway, TimePoint time) const;
+  // Returns the gateways that have not reported credentials of `revision` or later.
   [[nodiscard]] std::vector<NodeId> list_outdated_gateways(std::uint64_t revision) const;
 
  private:
@@ -74,6 +77,11 @@ class GatewayDirectory {
     NodeId gateway;
     bool is_attached = false;
     bool expects_client = false;
+  };
+
+  struct ShardReport {
+    TimePoint time;
+    std::uint32_t shard_count = 1;
   };
 
   struct LostShard {
@@ -110,6 +118,7 @@ class GatewayDirectory {
   Duration activity_interval_{};
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;
+  std::map<NodeId, ShardReport> last_reports_;    // Kept when a connection closes.
   std::map<NodeId, LostShard> lost_shards_;       // Since the last change of the leader.
   std::map<NodeId, std::string> known_gateways_;  // With their host names.
   absl::flat_hash_map<VolumeId, absl::InlinedVector<Subscriber, 2>> subscribers_;

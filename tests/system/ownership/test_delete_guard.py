@@ -58,7 +58,6 @@ def test_volume_stays_attached_to_a_vm_that_has_only_read(cluster, event):
     wait_until(lambda: cluster.try_command("volume", "delete", "v"), "v is detached")
 
 
-@pytest.mark.open_bug
 def test_new_leader_keeps_the_volume_of_a_reader_whose_gateway_is_down(cluster):
     create_volume(cluster)
     start_writer(cluster, "N").quit_process()

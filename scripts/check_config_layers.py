@@ -22,8 +22,9 @@ LAYERS: dict[str, tuple[set[str], set[str]]] = {
     "gateways": ({"common", "catalog"}, {"metadata"}),
     "chains": ({"common", "catalog"}, {"metadata", "liveness", "gateways"}),
     "rebuild": ({"common", "catalog"}, {"metadata", "liveness", "chains"}),
+    "snapshots": ({"common", "catalog", "chains"}, {"metadata", "liveness", "gateways"}),
     "status": ({"common"}, {"metadata", "catalog", "liveness", "gateways", "chains"}),
-    "api": ({"common", "catalog", "liveness", "gateways", "chains", "rebuild"},
+    "api": ({"common", "catalog", "liveness", "gateways", "chains", "rebuild", "snapshots"},
             {"metadata", "status"}),
 }
 

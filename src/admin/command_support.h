@@ -75,6 +75,7 @@ void add_advice_rows(const std::string& action, const std::string& command,
 
 void add_activity_commands(CLI::App& program);  // top, tenant usage, gateway remove
 void add_volume_commands(CLI::App& program);
+void add_snapshot_commands(CLI::App& program);  // Also volume clone and flatten.
 void add_server_commands(CLI::App& program);
 void add_tenant_commands(CLI::App& program);
 void add_recovery_commands(CLI::App& program);

@@ -2,7 +2,7 @@
 
 #include <fmt/chrono.h>
 
-#include "admin/command_support.h"
+#include "admin/volume_options.h"
 #include "base/assign_or_return.h"
 #include "base/units.h"
 #include "config/common/admin_operation.h"

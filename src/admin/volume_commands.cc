@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "admin/command_support.h"
+#include "admin/volume_options.h"
 #include "base/assign_or_return.h"
 #include "base/units.h"
 
 namespace catena {
 namespace {
 
-constexpr Duration kTimeoutPerVolume = 5ms;
 constexpr const char* kNameHelp = "Name of the volume";
 
 std::string format_member(const admin::ChainMemberInfo& member) {
@@ -76,43 +76,17 @@ void print_volume(const admin::Request& /*request*/, const admin::Response& resp
       {"Attached:", join_names(volume.attached_gateways())},
       {"Owner:", format_owner(volume)},
   });
+  if (volume.snapshot_count() != 0) {
+    rows.push_back({"Snapshots:", fmt::format("{}, with {}", volume.snapshot_count(),
+                                              format_size(volume.snapshot_bytes()))});
+  }
+  if (!volume.parent().empty()) {
+    rows.push_back({"Parent:", volume.parent() + (volume.flattening() ? " (flattening)" : "")});
+  }
   if (!volume.data_loss().empty()) {
     rows.push_back({"Data loss:", volume.data_loss()});
   }
   print_table(rows);
-}
-
-template <typename Request>
-void add_limit_options(const AdminCommand& command, Request* request) {
-  command.add_count_option(
-      "--iops-limit", [=](std::uint64_t value) { request->set_iops_limit(value); },
-      "Requests per second; 0 is unlimited");
-  command.add_size_option(
-      "--bandwidth-limit", [=](std::uint64_t value) { request->set_bandwidth_limit(value); },
-      "Bytes per second, for example 100M; 0 is unlimited");
-  command.add_count_option(
-      "--burst-seconds", [=](std::uint64_t value) { request->set_burst_seconds(value); },
-      "How long unused allowance accumulates");
-  command.app.add_flag_function(
-      "--read-only,!--read-write", [=](std::int64_t count) { request->set_read_only(count > 0); },
-      "Whether the export refuses writes");
-}
-
-template <typename Request>
-void add_volume_count_option(const AdminCommand& command, Request* request) {
-  const auto set_count = [=](std::uint64_t value) {
-    if (value == 0) {
-      throw CLI::ValidationError("--count", "0 is not a positive integer");
-    }
-    request->set_count(value);
-  };
-  command.add_count_option("--count", set_count, "Applies to NAME0 to NAME<N-1> instead of NAME");
-}
-
-std::string format_names(const std::string& name, std::uint64_t count) {
-  return count == 0
-             ? "volume " + name
-             : fmt::format("{0}, {1}0 to {1}{2}", format_count(count, "volume"), name, count - 1);
 }
 
 void add_create_command(CLI::App& group) {
@@ -128,8 +102,7 @@ void add_create_command(CLI::App& group) {
   command.app.add_option("--tenant", *create->mutable_tenant(), "Owner; \"default\" if omitted");
   add_limit_options(command, create);
   command.set_action([=](const CommandContext& context, admin::Request& request) -> Status {
-    const Duration timeout = AdminClient::kDefaultTimeout +
-                             kTimeoutPerVolume * static_cast<std::uint32_t>(create->count());
+    const Duration timeout = get_creation_timeout(create->count());
     CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request, timeout));
     context.report(response,
                    fmt::format("Created {} ({})", format_names(create->name(), create->count()),
@@ -211,7 +184,7 @@ void add_update_command(CLI::App& group) {
 }
 
 void add_delete_command(CLI::App& group) {
-  const AdminCommand command(group, "delete", "Delete volumes and their data");
+  const AdminCommand command(group, "delete", "Delete volumes with their data and snapshots");
   auto* deletion = command.request->mutable_delete_volume();
   command.add_argument("name", deletion->mutable_name(), kNameHelp);
   add_volume_count_option(command, deletion);

@@ -1,5 +1,6 @@
 catena_add_component(config
-                     SUBDIRECTORIES api catalog chains common gateways liveness metadata rebuild status
+                     SUBDIRECTORIES api catalog chains common gateways liveness metadata rebuild
+                                    snapshots status
                      DEPENDS catena_change catena_recovery catena_wire spdlog::spdlog absl::btree
                              absl::flat_hash_map absl::node_hash_map absl::strings
                      TEST_DEPENDS catena_sim_cluster)

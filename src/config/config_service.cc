@@ -205,6 +205,14 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       if (const auto reply = parse_protobuf<proto::Handover>(body); reply && leader_) {
         leader_->handle_handover_reply(*reply);
       }
+    } else if (role == Role::kStorage && type == MessageType::kSnapshotReport) {
+      if (const auto report = parse_protobuf<proto::SnapshotReport>(body); report && leader_) {
+        leader_->handle_snapshot_report(*report);
+      }
+    } else if (role == Role::kGateway && type == MessageType::kFlattenStepReply) {
+      if (const auto reply = parse_protobuf<proto::FlattenStep>(body); reply && leader_) {
+        leader_->handle_flatten_reply(*reply);
+      }
     } else if (role == Role::kGateway && type == MessageType::kLeaseRevocationReply) {
       if (const auto revocation = body.take_value<LeaseRevocation>(); revocation && leader_) {
         leader_->handle_lease_revocation_reply(*revocation);

@@ -169,6 +169,7 @@ std::size_t Leader::handle_reports(NodeId sender, const proto::ServerReports& re
   if (!reports.grants().empty() && is_scheduling()) {
     components_.chains.schedule_reassignment();
   }
+  components_.snapshots.handle_statuses(reports.statuses());
   return components_.chains.handle_reports(*server, reports);
 }
 

@@ -51,6 +51,12 @@ class Leader {
   void handle_handover_reply(const proto::Handover& reply) {
     components_.handovers.handle_reply(reply);
   }
+  void handle_snapshot_report(const proto::SnapshotReport& report) {
+    components_.snapshots.handle_report(report);
+  }
+  void handle_flatten_reply(const proto::FlattenStep& reply) {
+    components_.flattener.handle_reply(reply);
+  }
   bool renew_authority() { return catalog_.renew_authority(); }
   // See ConfigService::is_store_unchecked.
   [[nodiscard]] bool is_store_unchecked() const;

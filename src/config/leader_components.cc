@@ -31,6 +31,8 @@ LeaderComponents::LeaderComponents(const ReplicaContext& context,
       registry(context.loop, catalog, *this),
       handovers(context.loop, context.transport, context.gateways),
       chains({context.loop, catalog, health, context.gateways, *this, context.counters}),
+      snapshots(context.loop, context.transport, catalog, chains),
+      flattener(context.loop, context.transport, catalog, chains, snapshots),
       stamps(catalog.term, context.committed.get_stamps()),
       commands(context.loop, context.transport, chains.get_table(), stamps),
       format_gate(context.committed, context.options),
@@ -64,6 +66,7 @@ void LeaderComponents::apply_registration(NodeId server, const proto::Registrati
       server, [&](proto::ServerRecord& record) { update_server_record(record, registration); });
   commands.handle_registration(server);
   chains.handle_registration(health.get_server(server), registration);
+  snapshots.handle_statuses(registration.replicas());
   health.handle_registered(server);
   if (was_missed) {
     chains.handle_missed_server_change();

@@ -2,6 +2,7 @@
 
 #include "config/api/admin_context.h"
 #include "config/command_sender.h"
+#include "config/snapshots/flattener.h"
 
 namespace catena::config {
 
@@ -35,11 +36,13 @@ class LeaderComponents final : Catalog::Listener,
   GatewayRegistry registry;
   HandoverRequests handovers;
   ChainController chains;
+  SnapshotCatalog snapshots;
+  Flattener flattener;
   StampTable stamps;
   CommandSender commands;
   FormatGate format_gate;
   const ZoneView view;
-  const AdminContext admin_context{view, catalog, health, registry, handovers, chains};
+  const AdminContext admin_context{view, catalog, health, registry, handovers, chains, snapshots};
 
  private:
   void handle_new_server(const ServerEntry& server) override { health.add_server(server); }

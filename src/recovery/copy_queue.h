@@ -13,6 +13,7 @@
 #include "recovery/grant_estimator.h"
 #include "recovery/planner.h"
 #include "recovery/priority.h"
+#include "recovery/scheduler.h"
 #include "recovery/zone.h"
 
 namespace catena::recovery {
@@ -52,6 +53,10 @@ class CopyQueue {
   std::vector<proto::Grant> schedule(double required_share);
   // Examines only the head of the queue, which is cheap enough for every report.
   std::vector<proto::Grant> reassign_bandwidth();
+
+  // See RecoveryScheduler. Both are in idle_bandwidth.cc.
+  std::optional<IdleBandwidth> reserve_idle_bandwidth(std::span<const NodeId> servers);
+  void release_idle_bandwidth(const IdleBandwidth& bandwidth);
 
   // Returns get_window_bytes summed over the copies that wait for the zone's budget and are at
   // least as urgent as `urgency`.
@@ -145,6 +150,7 @@ class CopyQueue {
   // They wait for their replica outside copies_, whose number of scrubs is limited.
   absl::btree_set<Key> due_scrubs_;
   absl::btree_map<std::uint64_t, Grant> grants_;
+  absl::btree_multimap<std::uint64_t, Route> idle_routes_;  // By IdleBandwidth::id.
   std::vector<proto::Grant> messages_;
   WaitingEntry scan_cursor_;
   bool is_zone_exhausted_ = true;

@@ -409,6 +409,17 @@ RecoveryDecisions RecoveryScheduler::schedule(TimePoint now, bool may_change_cha
   return implementation_->schedule(may_change_chains);
 }
 
+std::optional<IdleBandwidth> RecoveryScheduler::reserve_idle_bandwidth(
+    std::span<const NodeId> servers, TimePoint now) {
+  implementation_->zone.now = now;
+  return implementation_->copies.reserve_idle_bandwidth(servers);
+}
+
+void RecoveryScheduler::release_idle_bandwidth(const IdleBandwidth& bandwidth, TimePoint now) {
+  implementation_->zone.now = now;
+  implementation_->copies.release_idle_bandwidth(bandwidth);
+}
+
 std::vector<proto::Grant> RecoveryScheduler::reassign_bandwidth(TimePoint now) {
   implementation_->zone.now = now;
   return implementation_->copies.reassign_bandwidth();

@@ -17,6 +17,12 @@ namespace catena {
 // How often the leader calls RecoveryScheduler::schedule.
 inline constexpr Duration kScheduleInterval = 20ms;
 
+struct IdleBandwidth {
+  std::uint64_t id = 0;
+  std::uint64_t rate = 0;         // Bytes per second.
+  std::uint64_t burst_bytes = 0;  // Whole blocks.
+};
+
 // The placement and recovery policy of one config leadership, and the only source of copies. It
 // performs no I/O and reads no clock: the leader reports changes and executes the decisions. The
 // cost of a call depends on what changed, not on the number of volumes. Not thread-safe.
@@ -77,6 +83,12 @@ class RecoveryScheduler {
   // Returns grants for the bandwidth that reports have released. Call it after such reports, under
   // the conditions of `schedule`, so that the budget is not idle until that is next due.
   std::vector<proto::Grant> reassign_bandwidth(TimePoint now);
+
+  // Charges a part of the budgets to a transfer that is no recovery, in both directions of each of
+  // `servers`, which may repeat. Fails while a copy waits for bandwidth, or recovery is paused.
+  std::optional<IdleBandwidth> reserve_idle_bandwidth(std::span<const NodeId> servers,
+                                                      TimePoint now);
+  void release_idle_bandwidth(const IdleBandwidth& bandwidth, TimePoint now);
 
   [[nodiscard]] RecoveryStatus get_status() const;
   // Returns a problem if recovery is too slow for the heal deadline, with a volume that waits.

@@ -7,6 +7,8 @@
 
 namespace catena::config {
 
+class SnapshotCatalog;
+
 // What an operator request can read, and the components through which it changes the zone.
 struct AdminContext {
   const ZoneView& zone;
@@ -15,6 +17,7 @@ struct AdminContext {
   GatewayRegistry& registry;
   HandoverRequests& handovers;
   ChainController& chains;
+  SnapshotCatalog& snapshots;
 };
 
 }  // namespace catena::config

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "config/api/admin_servers.h"
+#include "config/api/admin_snapshots.h"
 #include "config/api/admin_tenants.h"
 #include "config/api/admin_volumes.h"
 #include "config/api/incomplete_volumes.h"
@@ -17,8 +18,8 @@ constexpr std::size_t kMaxPendingRequestCount = 1024;
 constexpr Duration kPollInterval = 5ms;
 
 // The request_id lets a repetition recognize the volumes of an interrupted attempt.
-admin::CreateVolumeRequest add_request_id(const admin::Request& request) {
-  admin::CreateVolumeRequest creation = request.create_volume();
+template <typename Creation>
+Creation add_request_id(const admin::Request& request, Creation creation) {
   if (creation.request_id() == 0 && !request.idempotency_key().empty()) {
     const std::string bytes = request.SerializeAsString();
     creation.set_request_id(std::uint64_t{compute_crc32c(to_bytes(bytes))} << 32U |
@@ -45,6 +46,8 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
   } else if (request.has_get_write_position()) {
     run_operation(context_.chains.start_write_position_query(request.get_write_position()),
                   std::move(callback));
+  } else if (request.has_list_snapshots()) {
+    run_operation(start_snapshot_listing(context_, request.list_snapshots()), std::move(callback));
   } else {
     const auto start_operation = [&] {
       Result<AdminOperation> operation = start_change(request);
@@ -74,6 +77,8 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
     case admin::Request::kListUsage:
       return list_usage(zone_, &zone_.guests);
     case admin::Request::kListTenants:
+      return answer_from_committed_state(zone_, request)
+          .transform(std::bind_front(add_snapshot_usage, std::cref(zone_.catalog)));
     case admin::Request::kGetSettings:
       return answer_from_committed_state(zone_, request);
     case admin::Request::kGetStatus:
@@ -106,7 +111,15 @@ Status AdminDispatcher::admit_change() {
 Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
-      return start_volume_creation(context_, add_request_id(request));
+      return start_volume_creation(context_, add_request_id(request, request.create_volume()));
+    case admin::Request::kCloneVolume:
+      return start_volume_cloning(context_, add_request_id(request, request.clone_volume()));
+    case admin::Request::kCreateSnapshot:
+      return start_snapshot_creation(context_, add_request_id(request, request.create_snapshot()));
+    case admin::Request::kDeleteSnapshot:
+      return start_snapshot_deletion(context_, request.delete_snapshot());
+    case admin::Request::kRevertSnapshot:
+      return start_snapshot_revert(context_, request.revert_snapshot());
     case admin::Request::kUpdateVolume:
       return start_volume_update(context_, request.update_volume());
     case admin::Request::kDeleteVolume:
@@ -134,6 +147,8 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kCompleteVolume:
       return complete_volume(context_, request.complete_volume());
+    case admin::Request::kFlattenVolume:
+      return flatten_volume(context_, request.flatten_volume());
     case admin::Request::kAddServer:
       return add_server(context_, request.add_server());
     case admin::Request::kDrainServer:

@@ -314,17 +314,13 @@ Result<AdminOperation> start_snapshot_creation(const AdminContext& context,
       });
 }
 
-Result<AdminOperation> start_snapshot_listing(const AdminContext& context,
-                                              const admin::VolumeName& request) {
-  if (!context.catalog.is_format_3_enabled() || is_incomplete_name(request.name())) {
-    CATENA_RETURN_IF_ERROR(find_named_volume(context.zone.chains, request.name()));
-    admin::Response response;
-    response.mutable_snapshot_list();
-    return make_finished_operation(response);
+AdminOperation start_snapshot_listing(const AdminContext& context,
+                                      const admin::VolumeName& request) {
+  const Result<const VolumeState*> volume = find_source_volume(context.zone, request.name());
+  if (!volume) {
+    return make_finished_operation(std::unexpected(volume.error()));
   }
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                          find_source_volume(context.zone, request.name()));
-  return run_job(context, *volume,
+  return run_job(context, **volume,
                  [&context](const Report& report, admin::Response& response) -> TableJobs::Plan {
                    admin::SnapshotList& list = *response.mutable_snapshot_list();
                    for (int index = 0; index < report.table().snapshots_size(); ++index) {
@@ -451,6 +447,16 @@ AdminResult flatten_volume(const AdminContext& context, const admin::VolumeName&
   }
   admin::Response response;
   *response.mutable_volume() = describe_volume(context.zone, *volume);
+  return response;
+}
+
+admin::Response add_snapshot_usage(const Catalog& catalog, admin::Response response) {
+  for (admin::TenantInfo& info : *response.mutable_tenant_list()->mutable_tenants()) {
+    if (const auto tenant = catalog.get_tenants().find(info.name());
+        tenant != catalog.get_tenants().end()) {
+      info.set_snapshot_bytes(tenant->second.snapshot_bytes);
+    }
+  }
   return response;
 }
 

@@ -7,7 +7,7 @@ namespace catena::config {
 
 Result<AdminOperation> start_snapshot_creation(const AdminContext& context,
                                                const admin::CreateSnapshotRequest& request);
-Result<AdminOperation> start_snapshot_listing(const AdminContext& context,
+AdminOperation start_snapshot_listing(const AdminContext& context,
                                               const admin::VolumeName& request);
 Result<AdminOperation> start_snapshot_deletion(const AdminContext& context,
                                                const admin::DeleteSnapshotRequest& request);
@@ -16,5 +16,8 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
 Result<AdminOperation> start_volume_cloning(const AdminContext& context,
                                             const admin::CloneVolumeRequest& request);
 AdminResult flatten_volume(const AdminContext& context, const admin::VolumeName& request);
+
+// Completes a list of tenants from the committed state.
+admin::Response add_snapshot_usage(const Catalog& catalog, admin::Response response);
 
 }  // namespace catena::config

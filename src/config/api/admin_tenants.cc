@@ -83,11 +83,12 @@ Status check_quota(const Catalog& catalog, std::string_view tenant, std::uint64_
   CATENA_ASSIGN_OR_RETURN(const TenantState* state, find_tenant(catalog, tenant));
   const std::uint64_t quota_bytes = state->record.quota_bytes();
   if (quota_bytes != 0 && added_bytes != 0 &&
-      state->provisioned_bytes + added_bytes > quota_bytes) {
+      state->provisioned_bytes + state->snapshot_bytes + added_bytes > quota_bytes) {
     return make_error(ErrorCode::kNoSpace,
-                      "quota of tenant {} exceeded: {} requested, {} of {} already provisioned",
+                      "quota of tenant {} exceeded: {} requested, {} of {} already provisioned{}",
                       quote_text(tenant), format_size(added_bytes),
-                      format_size(state->provisioned_bytes), format_size(quota_bytes));
+                      format_size(state->provisioned_bytes), format_size(quota_bytes),
+                      state->snapshot_bytes == 0 ? "" : fmt::format(", and {} in snapshots", format_size(state->snapshot_bytes)));
   }
   return {};
 }
@@ -113,8 +114,9 @@ AdminResult delete_tenant(Catalog& catalog, const admin::TenantName& request) {
                       kDefaultTenant);
   }
   if (tenant->volume_count != 0) {
-    return make_error(ErrorCode::kFailedPrecondition, "tenant {} still has volume_count={}",
-                      quote_text(request.name()), tenant->volume_count);
+    return make_error(ErrorCode::kFailedPrecondition, "tenant {} still has volume_count={}{}",
+                      quote_text(request.name()), tenant->volume_count,
+                      tenant->provisioned_bytes == 0 ? ", which are deleted but have clones" : "");
   }
   proto::TenantRecord record = tenant->record;
   revoke_all_credentials(catalog, record);

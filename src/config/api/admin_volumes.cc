@@ -16,6 +16,7 @@
 #include "config/chains/volume_controller.h"
 #include "config/chains/witness_wait.h"
 #include "config/rebuild/missed_specs.h"
+#include "config/snapshots/snapshot_catalog.h"
 #include "config/status/admin_reports.h"
 
 namespace catena::config {
@@ -75,10 +76,12 @@ Status validate_size(std::uint64_t size_bytes) {
 
 class VolumeCreation {
  public:
-  VolumeCreation(const AdminContext& context, admin::CreateVolumeRequest request, NameRange names)
+  VolumeCreation(const AdminContext& context, admin::CreateVolumeRequest request, NameRange names,
+ std::optional<proto::VolumeParent> parent)
       : context_(context),
         request_(std::move(request)),
         names_(std::move(names)),
+        parent_(std::move(parent)),
         start_time_(zone_.get_time()) {}
 
   // Refuses a request that would fail halfway.
@@ -178,6 +181,9 @@ class VolumeCreation {
     spec.set_iops_limit(request_.iops_limit());
     spec.set_bandwidth_limit(request_.bandwidth_limit());
     spec.set_burst_seconds(request_.burst_seconds());
+    if (parent_) {
+      *spec.mutable_parent() = *parent_;
+    }
     context_.catalog.assign_name(spec, name);
     return context_.chains.create_volume(std::move(record));
   }
@@ -204,6 +210,7 @@ class VolumeCreation {
   const ZoneView& zone_ = context_.zone;
   admin::CreateVolumeRequest request_;
   NameRange names_;
+  std::optional<proto::VolumeParent> parent_;
   bool are_names_released_ = false;
   std::uint64_t next_index_ = 0;
   std::deque<VolumeId> pending_;
@@ -290,6 +297,13 @@ Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volu
   }
   context.chains.request_working_chain(volume.id, start_time);
   return false;
+}
+
+// Returns whether the volume is neither deleted, nor hidden under another name.
+bool holds_name(const Catalog& catalog, VolumeId id) {
+  const proto::VolumeRecord* record = catalog.find_volume(id);
+  return record != nullptr && !record->volume().is_deleted() &&
+         !is_hidden_name(record->volume().spec().name());
 }
 
 void reconnect_clients(Catalog& catalog, VolumeId id) {
@@ -389,7 +403,8 @@ std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestT
 }
 
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
-                                             admin::CreateVolumeRequest request) {
+                                             admin::CreateVolumeRequest request,
+ const std::optional<proto::VolumeParent>& parent) {
   CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
@@ -407,7 +422,7 @@ Result<AdminOperation> start_volume_creation(const AdminContext& context,
         prepare_incomplete_volume(context, request.name(), request.request_id()));
     names.name = make_incomplete_name(request.name(), request.request_id());
   }
-  VolumeCreation creation(context, std::move(request), std::move(names));
+  VolumeCreation creation(context, std::move(request), std::move(names), parent);
   CATENA_RETURN_IF_ERROR(creation.validate());
   return creation;
 }
@@ -429,6 +444,7 @@ Result<AdminOperation> start_volume_deletion(const AdminContext& context,
   admin::Response response;
   response.mutable_deleted()->set_deleted_count(ids.size());
   return [&context, &zone, ids = std::move(ids), response, is_allowed = request.force(),
+ hidden_ids = std::vector<VolumeId>(), start_time = zone.get_time(),
           deadline = zone.get_time() + kDeliveryTimeout]() mutable -> std::optional<AdminResult> {
     // A gateway may not have reported yet that its client has just disconnected.
     if (Status status = is_allowed ? Status() : check_detached(zone, ids); !status) {
@@ -440,9 +456,17 @@ Result<AdminOperation> start_volume_deletion(const AdminContext& context,
       const VolumeState* volume = zone.find_volume(ids.back());
       ids.pop_back();
       if (volume != nullptr && !volume->record.volume().is_deleted()) {
-        context.catalog.reserve_name(volume->id, list_last_members(*volume));
-        context.chains.delete_volume(volume->id);
+        context.snapshots.delete_volume(volume->id);
+        hidden_ids.push_back(volume->id);
       }
+    }
+    std::erase_if(hidden_ids, [&](VolumeId id) { return !holds_name(zone.catalog, id); });
+    if (!hidden_ids.empty()) {
+      if (zone.get_time() - start_time >= kDeliveryTimeout) {
+        CATENA_RETURN_IF_ERROR(
+            wait_for_chain(context, zone.get_volume(hidden_ids.front()), start_time, "deleted"));
+      }
+      return std::nullopt;
     }
     return ids.empty() ? std::optional<AdminResult>(response) : std::nullopt;
   };

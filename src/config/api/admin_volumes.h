@@ -12,7 +12,8 @@ namespace catena::config {
 std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target);
 
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
-                                             admin::CreateVolumeRequest request);
+                                             admin::CreateVolumeRequest request,
+ const std::optional<proto::VolumeParent>& parent = {});
 Result<AdminOperation> start_volume_deletion(const AdminContext& context,
                                              admin::DeleteVolumeRequest request);
 Result<AdminOperation> start_volume_update(const AdminContext& context,

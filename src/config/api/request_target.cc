@@ -16,6 +16,16 @@ std::optional<RequestTarget> find_request_target(const admin::Request& request) 
       return {{.name = request.confirm_witness().name()}};
     case admin::Request::kSalvageVolume:
       return {{.name = request.salvage_volume().name()}};
+    case admin::Request::kCreateSnapshot:
+      return {{.name = request.create_snapshot().name()}};
+    case admin::Request::kDeleteSnapshot:
+      return {{.name = request.delete_snapshot().name()}};
+    case admin::Request::kRevertSnapshot:
+      return {{.name = request.revert_snapshot().name()}};
+    case admin::Request::kCloneVolume:
+      return {{.name = request.clone_volume().name()}};
+    case admin::Request::kFlattenVolume:
+      return {{.name = request.flatten_volume().name()}};
     case admin::Request::kSetTenant:
       return {{.is_tenant = true, .name = request.set_tenant().name()}};
     case admin::Request::kDeleteTenant:

@@ -57,7 +57,11 @@ Catalog::Catalog(EventLoop& loop, MetadataStore& store, const MetadataState& com
 void Catalog::load_volume(VolumeId id, const proto::VolumeRecord& record) {
   VolumeEntry& entry = *(volumes_[id] = std::make_unique<VolumeEntry>(record));
   update_listing(id, entry);
+  index_snapshots(id, record.volume());
   const proto::VolumeSpec& spec = record.volume().spec();
+  if (spec.is_hidden()) {
+    snapshots_.cleanup_candidates_.push_back(id);
+  }
   if (record.volume().is_deleted() && !record.last_members().empty()) {
     reserved_names_[spec.name()] = {.volume = id};
   }
@@ -163,6 +167,7 @@ VolumeWrite Catalog::change_volume(VolumeId id, Editor<VolumeWrite, proto::Volum
         make_volume_key(id), record,
         write == VolumeWrite::kBackground ? CommitPriority::kBackground : CommitPriority::kPrompt);
   }
+  index_snapshots(id, record.volume());
   listener_.handle_volume_change(id, is_written);
   return write;
 }

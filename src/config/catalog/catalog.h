@@ -11,6 +11,7 @@
 #include <string>
 
 #include "config/catalog/host_groups.h"
+#include "config/catalog/snapshot_index.h"
 #include "config/catalog/tenants.h"
 #include "config/catalog/volume_names.h"
 #include "config/catalog/volume_records.h"
@@ -140,12 +141,23 @@ class Catalog {
   // under its name until one of `last_members` has deleted its replica, so the name stays reserved
   // until then. Also records the name's history for its next volume.
   void reserve_name(VolumeId id, const ServerList& last_members);
+  // Renames a hidden volume, all of whose members know that it is hidden, and records the history.
+  void release_hidden_name(VolumeId id);
   // Returns false while a deleted volume reserves `name`, and fails once that has lasted for long
   // since `wait_start_time`.
   Result<bool> is_name_released(const std::string& name, TimePoint wait_start_time);
   // Returns whether an earlier volume, or for a tenant's history name a tenant, may have had
   // `name`.
   [[nodiscard]] bool may_be_reused(const std::string& name) const;
+
+  // Snapshots and clones, in snapshot_index.cc.
+
+  [[nodiscard]] const SnapshotIndex& get_snapshots() const { return snapshots_; }
+  // Ignores an outdated summary. Returns whether its table is newer than the known one.
+  bool update_snapshot_summary(VolumeId id, Epoch epoch, const proto::SnapshotSummary& summary);
+  // Returns the volumes that were loaded as hidden, or have lost a clone, since the last call.
+  std::vector<VolumeId> take_cleanup_candidates();
+  void set_flattening_wait(VolumeId id, std::string reason);
 
   // Tenants.
 
@@ -205,6 +217,8 @@ class Catalog {
   void write_server(const proto::ServerRecord& record);
   void load_volume(VolumeId id, const proto::VolumeRecord& record);
   void update_listing(VolumeId id, VolumeEntry& entry);
+  void index_snapshots(VolumeId id, const proto::Volume& volume);
+  void record_name_history(const proto::VolumeSpec& spec);
   void start_id_range();
   void require_rebuild() const;
 
@@ -221,6 +235,7 @@ class Catalog {
   absl::btree_set<VolumeId> incomplete_volumes_;
   bool has_id_range_ = false;  // This leadership has assigned a volume id.
 
+  SnapshotIndex snapshots_;
   VolumeNames volume_names_;
   absl::btree_map<std::string, NameReservation> reserved_names_;  // Of deleted volumes.
   std::map<std::string, proto::NameRecord> deleted_names_ = committed.get_deleted_names();

@@ -16,6 +16,7 @@ struct TenantState {
   proto::TenantRecord record;
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t volume_count = 0;
+  std::uint64_t snapshot_bytes = 0;  // As reported to this leader.
 };
 
 using TenantStates = std::map<std::string, TenantState, std::less<>>;

@@ -35,16 +35,28 @@ bool may_be_complete(const Catalog& catalog, const proto::VolumeRecord& record) 
   return record.has_adopted_spec() && !catalog.list_missed_servers().empty();
 }
 
-void Catalog::reserve_name(VolumeId id, const ServerList& last_members) {
-  proto::VolumeRecord& record = volumes_.at(id)->record;
-  const proto::VolumeSpec& spec = record.volume().spec();
-  if (!is_incomplete_name(spec.name())) {
+void Catalog::record_name_history(const proto::VolumeSpec& spec) {
+  if (!is_incomplete_name(spec.name()) && !is_hidden_name(spec.name())) {
     proto::NameRecord& name = deleted_names_[spec.name()];
     name.set_tenant(spec.tenant());
     name.set_tenant_id(spec.tenant_id());
     *name.mutable_history() = spec.name_history();
     committer_.write(make_name_key(spec.name()), name);
   }
+}
+
+void Catalog::release_hidden_name(VolumeId id) {
+  record_name_history(get_volume(id).volume().spec());
+  change_volume(id, VolumeWrite::kForMembers, [id](proto::VolumeRecord& record) {
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+    spec.set_name(fmt::format("{}{}{}", spec.name(), kHiddenMarker, id));
+  });
+}
+
+void Catalog::reserve_name(VolumeId id, const ServerList& last_members) {
+  proto::VolumeRecord& record = volumes_.at(id)->record;
+  const proto::VolumeSpec& spec = record.volume().spec();
+  record_name_history(spec);
   if (record.volume().epoch() == 0) {
     return;
   }

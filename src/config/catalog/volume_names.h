@@ -21,6 +21,10 @@ Result<VolumeId> find_volume_id(const VolumeNames& names, const std::string& nam
 // A volume that is being filled, for example by an import, has a temporary name that no request can
 // choose. It gets its final name in one commit, so no interruption leaves partial content under it.
 inline constexpr std::string_view kIncompleteMarker = "+incomplete-";
+// Follows the former name of a deleted volume whose snapshots clones still read.
+inline constexpr std::string_view kHiddenMarker = "+deleted-";
+
+inline bool is_hidden_name(std::string_view name) { return name.contains(kHiddenMarker); }
 
 // Returns for example "disk+incomplete-00000000000004d2".
 std::string make_incomplete_name(std::string_view final_name, std::uint64_t request_id);

@@ -27,6 +27,14 @@ class ChainController {
   // Passes on the bandwidth of the grants that have ended.
   void schedule_reassignment() { recovery_.schedule_reassignment(); }
 
+  // See RecoveryScheduler for both.
+  std::optional<IdleBandwidth> reserve_idle_bandwidth(std::span<const NodeId> servers) {
+    return chains_.scheduler.reserve_idle_bandwidth(servers, chains_.get_time());
+  }
+  void release_idle_bandwidth(const IdleBandwidth& bandwidth) {
+    chains_.scheduler.release_idle_bandwidth(bandwidth, chains_.get_time());
+  }
+
   // From the catalog. See Catalog::Listener.
 
   void handle_volume_change(VolumeId id, bool is_written);

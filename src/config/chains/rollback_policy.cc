@@ -63,6 +63,12 @@ bool add_format_1_rollback(proto::Volume& record, NodeId server,
 void set_data_loss(proto::Volume& record, proto::DataLoss loss, Epoch epoch) {
   loss.set_epoch(std::max<Epoch>(epoch, record.data_loss().epoch()));
   *record.mutable_data_loss() = loss;
+  if (loss.has_snapshot_loss()) {
+    erase_elements(*record.mutable_snapshot_losses(), [&](const proto::SnapshotLoss& earlier) {
+      return earlier.first_lost_index() >= loss.snapshot_loss().first_lost_index();
+    });
+    *record.add_snapshot_losses() = loss.snapshot_loss();
+  }
   spdlog::warn("volume {}: {}", record.spec().name(), describe_data_loss(loss));
 }
 

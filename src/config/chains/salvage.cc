@@ -26,6 +26,7 @@ struct SalvagePlan {
   bool is_merged = false;  // The source holds everything that the other replicas do.
   bool has_witness = false;
   std::uint64_t lost_record_count = 0;
+  LogIndex first_lost_index = 0;
   std::uint64_t used_bytes = 0;  // Of the source.
   std::uint64_t max_lost_bytes = 0;
 };
@@ -102,6 +103,7 @@ Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoc
   for (const Interval interval : lost.get_intervals()) {
     plan.lost_record_count += interval.end - interval.begin;
   }
+  plan.first_lost_index = lost.empty() ? 0 : lost.get_intervals().front().begin;
   plan.max_lost_bytes = get_max_lost_bytes(plan.lost_record_count, holders);
   for (const Holder& holder : holders) {
     if (get_missing_indexes(holder) == lost && is_current(holder) == plan.has_witness &&
@@ -327,6 +329,11 @@ void reconcile_salvage(ChainTable& chains, VolumeState& volume) {
   const proto::DataLoss& previous = volume.record.volume().data_loss();
   change.data_loss = make_data_loss(chains, proto::DataLoss::SALVAGE, plan->log.source);
   change.data_loss->set_lost_record_count(plan->lost_record_count);
+  if (plan->lost_record_count != 0 && chains.catalog.is_format_3_enabled()) {
+    proto::SnapshotLoss& loss = *change.data_loss->mutable_snapshot_loss();
+    loss.set_max_snapshot_id(chains.catalog.get_cluster().last_volume_id());
+    loss.set_first_lost_index(plan->first_lost_index);
+  }
   change.data_loss->set_may_lack_last_writes(!plan->has_witness || previous.may_lack_last_writes());
 }
 

@@ -322,7 +322,7 @@ std::size_t GatewayDirectory::add_listing(const proto::GatewayRequest::Listing& 
          (scan_count < kMaxListingScanCount || update.listed_volumes().empty());
        ++named, ++scan_count) {
     const proto::Volume& volume = state_.find_volume(named->second)->volume();
-    if (volume.epoch() != 0 &&
+    if (volume.epoch() != 0 && !volume.spec().is_hidden() &&
         (listing.tenant().empty() || listing.tenant() == volume.spec().tenant())) {
       *update.add_listed_volumes() = volume.spec();
     }

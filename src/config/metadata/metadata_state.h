@@ -39,7 +39,8 @@ std::string make_usage_key(std::string_view tenant);
 
 // Returns what the volume counts against its tenant's quota.
 inline std::uint64_t get_provisioned_bytes(const proto::VolumeRecord& record) {
-  return std::max(record.volume().spec().size_bytes(), record.pending_size_bytes());
+  const proto::VolumeSpec& spec = record.volume().spec();
+  return spec.is_hidden() ? 0 : std::max(spec.size_bytes(), record.pending_size_bytes());
 }
 
 // Returns 0 unless `key` is that of a volume.

@@ -23,15 +23,15 @@ std::string describe_history(const proto::Volume& volume, const proto::SnapshotT
 
 // Returns the members of the clone and of its ancestors.
 std::vector<NodeId> list_involved_servers(const Catalog& catalog, VolumeId id) {
-  std::set<NodeId> servers;
+  std::vector<NodeId> servers;
   for (const proto::VolumeRecord* record = catalog.find_volume(id); record != nullptr;) {
     for (const proto::Member& member : record->volume().members()) {
-      servers.insert(NodeId{member.server()});
+      servers.push_back(NodeId{member.server()});
     }
     const proto::VolumeSpec& spec = record->volume().spec();
     record = reads_parent(spec) ? catalog.find_volume(spec.parent().volume_id()) : nullptr;
   }
-  return {servers.begin(), servers.end()};
+  return servers;
 }
 
 }  // namespace

@@ -4,8 +4,8 @@
 
 #include "base/probe.h"
 #include "base/units.h"
+#include "chain/snapshot_table.h"
 #include "config/chains/attachments.h"
-#include "wire/replica_limits.h"
 
 namespace catena::config {
 namespace {

@@ -89,6 +89,7 @@ admin::TenantInfo describe_tenant(const TenantState& tenant) {
   info.set_quota_bytes(tenant.record.quota_bytes());
   info.set_provisioned_bytes(tenant.provisioned_bytes);
   info.set_volume_count(tenant.volume_count);
+  info.set_snapshot_bytes(tenant.snapshot_bytes);
   for (const proto::TenantCredential& credential : tenant.record.credentials()) {
     info.add_credentials(credential.identity());
   }
@@ -143,6 +144,7 @@ AdminResult answer_from_committed_state(const ReplicaView& replica, const admin:
       return response;
     }
     case admin::Request::kGetWritePosition:
+    case admin::Request::kListSnapshots:
       return make_error(ErrorCode::kUnavailable, "only the config leader can ask the chain");
     case admin::Request::kGetSettings:
       return list_settings(merge_settings(replica.options, replica.committed.get_cluster()));

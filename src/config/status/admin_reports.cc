@@ -202,6 +202,10 @@ admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto
   info.set_iops_limit(spec.iops_limit());
   info.set_bandwidth_limit(spec.bandwidth_limit());
   info.set_burst_seconds(spec.burst_seconds());
+  if (reads_parent(spec)) {
+    info.set_parent(spec.parent().name());
+    info.set_flattening(spec.parent().is_flattening());
+  }
   if (record.has_data_loss()) {
     info.set_data_loss(describe_data_loss(record.data_loss()));
   }
@@ -233,6 +237,9 @@ admin::VolumeInfo describe_live_volume(const ZoneView& zone, const proto::Volume
   }
   info.set_health(std::string(get_health(zone, volume)));
   info.set_copy_count(count_copies(zone, volume));
+  const proto::SnapshotSummary& snapshots = zone.catalog.get_snapshots().get_summary(volume.id);
+  info.set_snapshot_count(snapshots.snapshot_count());
+  info.set_snapshot_bytes(snapshots.snapshot_bytes());
   add_damaged_ranges(zone, volume, info);
   for (int index = 0; index < record.members_size(); ++index) {
     const ServerState& server = zone.get_server(NodeId{record.members(index).server()});
@@ -381,7 +388,8 @@ admin::Response list_volume_page(
       break;
     }
     const proto::VolumeSpec* spec = select_spec(named->second);
-    if (spec != nullptr && (request.tenant().empty() || request.tenant() == spec->tenant()) &&
+    if (spec != nullptr &&
+        (!spec->is_hidden() || request.unhealthy_only() || request.search().contains('+')) && (request.tenant().empty() || request.tenant() == spec->tenant()) &&
         (named->first.contains(request.search()) || spec->tenant().contains(request.search()))) {
       *list.add_volumes() = describe_entry(named->second);
     }

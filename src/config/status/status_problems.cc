@@ -289,6 +289,20 @@ Problem explain_copies(const ZoneView& zone, const VolumeState& volume) {
   return problem;
 }
 
+void add_flattening_problem(const ZoneView& zone, Problems& problems) {
+  Problem problem{.kind = "flattening_waits", .severity = Severity::kNotice};
+  for (const auto& [id, wait] : zone.catalog.get_snapshots().get_flattening_volumes()) {
+    if (!wait.empty() && (problem.reason.empty() || problem.reason == wait)) {
+      problem.reason = wait;
+      problem.volumes.push_back(id);
+    }
+  }
+  if (!problem.volumes.empty()) {
+    problem.reason = "flattening waits: " + problem.reason;
+    problems.push_back(std::move(problem));
+  }
+}
+
 }  // namespace
 
 void add_problems(const ZoneView& zone, admin::ClusterStatus& status) {
@@ -300,6 +314,7 @@ void add_problems(const ZoneView& zone, admin::ClusterStatus& status) {
   std::ranges::move(list_server_problems(zone), std::back_inserter(problems));
   add_volume_problems(zone, problems);
   add_format_problems(zone, problems);
+  add_flattening_problem(zone, problems);
   for (const Problem& problem : problems) {
     *status.add_problems() = describe_problem(zone, problem);
   }

@@ -1,0 +1,269 @@
+#include "sim/cluster/clone_workload.h"
+#include "base/probe.h"
+#include "sim/cluster/scenario_fixture.h"
+#include "wire/write_codec.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr std::uint64_t kImageBlocks = 64;
+constexpr std::uint64_t kImageSectors = kImageBlocks * kSectorsPerBlock;
+
+class CloneTest : public ScenarioTest {
+ protected:
+  // Creates the full volume "image", its snapshot "base", and "clone".
+  void start_with_clone(ClusterOptions options = {.server_count = 6, .rack_count = 6}) {
+    start_cluster(options);
+    clones_.emplace(*cluster_).preferred_gateway = kFirstGateway;
+    clones_->create_volume("image", kImageSectors);
+    clones_->write_sectors("image", {{0, kImageSectors}});
+    clones_->create_snapshot("image@base");
+    clones_->clone_snapshot("image@base", "clone");
+    clones_->wait_until_idle();
+  }
+
+  // Returns the error message, or an empty string.
+  std::string execute_request(const std::string& text) {
+    const auto response = execute_admin_request(*cluster_, parse_admin_request(text));
+    return response ? "" : response.error().message;
+  }
+
+  const proto::Volume& get_record(const std::string& name) {
+    const MetadataState& metadata = cluster_->get_metadata();
+    return metadata.find_volume(metadata.get_volume_names().at(name))->volume();
+  }
+
+  void expect_used_blocks(std::uint64_t block_count) {
+    const std::uint64_t expected_bytes = kCopyCount * block_count * kBlockSize;
+    for (int attempt = 0;
+         attempt < 30 && get_cluster_status(*cluster_).space().used_bytes() != expected_bytes;
+         ++attempt) {
+      world_.run_for(1s);
+    }
+    EXPECT_EQ(get_cluster_status(*cluster_).space().used_bytes(), expected_bytes);
+  }
+
+  void wait_until_released(const std::string& name) {
+    ASSERT_TRUE(
+        world_.run_until([&] { return get_record(name).spec().parent().is_released(); }, 120s));
+  }
+
+  std::optional<CloneWorkload> clones_;
+};
+
+TEST_F(CloneTest, CloneUsesOnlyTheSpaceOfItsWrites) {
+  start_with_clone();
+  clones_->write_sectors("clone", {{3, 4}, {8, 16}});
+  clones_->write_sectors("clone", {{17, 18}, {24, 40}}, /*is_zeroing=*/true);
+  clones_->verify_all_views();
+  expect_used_blocks(kImageBlocks + 3);
+}
+
+TEST_F(CloneTest, DeletedSourceKeepsOnlyWhatItsClonesRead) {
+  start_with_clone();
+  clones_->write_sectors("image", {{0, kImageSectors}});
+  clones_->create_snapshot("image@later");
+  clones_->write_sectors("image", {{0, kImageSectors}});
+  clones_->delete_view("image");
+  clones_->create_volume("image", kImageSectors);
+  clones_->verify_all_views();
+  expect_used_blocks(kImageBlocks);
+
+  clones_->delete_all_volumes();
+  expect_used_blocks(0);
+}
+
+TEST_F(CloneTest, NewLeaderRemovesDeletedSnapshotWithItsLastClone) {
+  start_with_clone();
+  clones_->write_sectors("image", {{0, kImageSectors}});
+  clones_->delete_view("image@base");
+  clones_->verify_all_views();
+  expect_used_blocks(2 * kImageBlocks);
+
+  stop_config_service();
+  start_config_service();
+  clones_->delete_view("clone");
+  clones_->verify_all_views();
+  expect_used_blocks(kImageBlocks);
+}
+
+TEST_F(CloneTest, RevertIsRefusedWhileClonesReadALaterSnapshot) {
+  start_with_clone();
+  clones_->create_snapshot("image@later");
+  clones_->clone_snapshot("image@later", "other");
+  clones_->wait_until_idle();
+  EXPECT_TRUE(execute_request("revert_snapshot { name: 'image' snapshot: 'base' force: true }")
+                  .contains("'image@later', which clones may read"));
+  clones_->verify_all_views();
+}
+
+// The clone's record does not exist yet when the deletion arrives.
+TEST_F(CloneTest, DeletionRightAfterACloningHidesTheSnapshot) {
+  start_with_clone();
+  clones_->create_snapshot("image@later");
+  clones_->write_sectors("image", {{0, kImageSectors}});
+  clones_->wait_until_idle();
+  clones_->clone_snapshot("image@later", "other");
+  wait_for_message(
+      [](const Message& message) { return message.type == MessageType::kSnapshotRequest; });
+  EXPECT_EQ(execute_request("delete_snapshot { name: 'image' snapshot: 'later' }"), "");
+  clones_->verify_views({"other"});
+  clones_->wait_until_idle();
+}
+
+TEST_F(CloneTest, RestartedGatewayReadsAncestorsWithoutTheConfigService) {
+  start_with_clone();
+  clones_->create_snapshot("clone@base");
+  clones_->clone_snapshot("clone@base", "leaf");
+  clones_->wait_until_idle();
+  Node& node = cluster_->get_node(kFirstGateway);
+  proto::ClientIdentity identity;
+  identity.set_program("qemu");
+  identity.set_process("qemu");
+  identity.set_start_time(to_seconds(world_.get_time()));
+  std::unique_ptr<Attachment> attachment;
+  const auto connect = [&] {
+    node.gateway->find_volume("leaf", identity, [&](const Result<proto::VolumeSpec>& spec) {
+      attachment = node.gateway->attach_volume(spec.value().id(), identity);
+    });
+    ASSERT_TRUE(world_.run_until([&] { return attachment != nullptr; }, 30s));
+    world_.run_for(1s);
+  };
+  connect();
+
+  stop_config_service();
+  attachment = nullptr;
+  cluster_->stop_node(kFirstGateway, StopMode::kCrash);
+  cluster_->start_node(kFirstGateway);
+  connect();
+  std::optional<IoResult> result;
+  attachment->read(0, kBlockSize, [&](IoResult value) { result = std::move(value); });
+  ASSERT_TRUE(world_.run_until([&] { return result.has_value(); }, 30s));
+  EXPECT_EQ(result.value().status, IoStatus::kOk);
+  EXPECT_NE(result.value().data.front().take_value<std::uint64_t>(), 0);
+}
+
+TEST_F(CloneTest, ClonesOnOneGatewayReadEachBlockOfTheParentOnce) {
+  start_with_clone();
+  std::vector<std::string> names;
+  for (int index = 0; index < 10; ++index) {
+    clones_->clone_snapshot("image@base", names.emplace_back(fmt::format("vm{}", index)));
+  }
+  clones_->wait_until_idle();
+  std::uint64_t reply_bytes = 0;
+  cluster_->set_message_observer([&](const Message& message) {
+    reply_bytes += message.type == MessageType::kReadReply ? message.body.size() : 0;
+  });
+  clones_->verify_views(names);
+  clones_->wait_until_idle();
+  cluster_->set_message_observer(nullptr);
+  EXPECT_GT(reply_bytes, kImageBlocks * kBlockSize);
+  // The first client may read before a second one has connected.
+  EXPECT_LT(reply_bytes, 4 * kImageBlocks * kBlockSize);
+}
+
+TEST_F(CloneTest, FlatteningKeepsWritesAndFreesTheParent) {
+  start_with_clone();
+  clones_->write_sectors("clone", {{8, 16}}, /*is_zeroing=*/true);
+  clones_->delete_view("image");
+  clones_->flatten_volume("clone");
+  clones_->write_sectors("clone", {{100, 101}, {200, 216}});
+  wait_until_released("clone");
+  clones_->verify_all_views();
+  expect_used_blocks(kImageBlocks - 1);
+}
+
+TEST_F(CloneTest, SnapshotFromBeforeAFlatteningKeepsTheParent) {
+  start_with_clone();
+  clones_->create_snapshot("clone@early");
+  clones_->delete_view("image");
+  clones_->flatten_volume("clone");
+  clones_->wait_until_idle();
+  ASSERT_TRUE(
+      world_.run_until([&] { return !get_record("clone").spec().parent().is_flattening(); }, 60s));
+  clones_->verify_all_views();
+  expect_used_blocks(2 * kImageBlocks);
+
+  clones_->delete_view("clone@early");
+  wait_until_released("clone");
+  clones_->verify_all_views();
+  expect_used_blocks(kImageBlocks);
+}
+
+TEST_F(CloneTest, FlatteningStaysWithinTheZoneBudgetAndStartsAgainAfterARevert) {
+  start_with_clone({.server_count = 6, .rack_count = 6, .zone_bandwidth = 2 * kSlowBandwidth});
+  clones_->create_snapshot("clone@early");
+  clones_->flatten_volume("clone");
+  clones_->wait_until_idle();
+  std::uint64_t fill_bytes = 0;
+  cluster_->set_message_observer([&](const Message& message) {
+    fill_bytes += message.type == MessageType::kWriteRequest ? message.body.size() : 0;
+  });
+  world_.run_for(5s);
+  cluster_->set_message_observer(nullptr);
+  EXPECT_GT(fill_bytes, 0);
+  EXPECT_LT((kCopyCount + 1) * fill_bytes, 5 * 2 * kSlowBandwidth);
+  ASSERT_TRUE(get_record("clone").spec().parent().is_flattening());
+
+  clones_->revert_volume("clone@early");
+  clones_->delete_view("clone@early");
+  wait_until_released("clone");
+  clones_->verify_all_views();
+}
+
+TEST_F(CloneTest, FlatteningWaitsWhileRecoveryIsPaused) {
+  start_with_clone();
+  ASSERT_EQ(execute_request("pause_recovery {}"), "");
+  clones_->flatten_volume("clone");
+  world_.run_for(10s);
+  expect_used_blocks(kImageBlocks);
+  EXPECT_EQ(std::ranges::count(get_cluster_status(*cluster_).problems(), "flattening_waits",
+                               &admin::Problem::kind),
+            1);
+  ASSERT_EQ(execute_request("resume_recovery {}"), "");
+  wait_until_released("clone");
+}
+
+// Each server holds a replica of one of the two volumes.
+class SeparateCloneTest : public CloneTest {
+ protected:
+  std::vector<NodeId> list_members(const std::string& name) {
+    std::vector<NodeId> members;
+    for (const proto::Member& member : get_record(name).members()) {
+      members.push_back(NodeId{member.server()});
+    }
+    return members;
+  }
+
+  void require_separate_chains() {
+    const std::vector<NodeId> servers = list_members("image");
+    ASSERT_EQ(std::ranges::find_first_of(servers, list_members("clone")), servers.end());
+  }
+};
+
+TEST_F(SeparateCloneTest, RebuildThatMissesACloneRemovesNoSnapshot) {
+  start_with_clone();
+  ASSERT_NO_FATAL_FAILURE(require_separate_chains());
+  const std::vector<NodeId> servers = list_members("clone");
+  const VolumeId clone_id = get_record("clone").spec().id();
+  for (const NodeId server : servers) {
+    cluster_->stop_node(server, StopMode::kCrash);
+  }
+  cluster_->roll_back_metadata({});
+  world_.run_for(5s);
+  ASSERT_EQ(execute_request("rebuild { force: true }"), "");
+  ASSERT_EQ(cluster_->get_metadata().find_volume(clone_id), nullptr);
+  clones_->delete_view("image");
+  clones_->wait_until_idle();
+  world_.run_for(30s);
+
+  start_servers();
+  world_.run_for(10s);
+  ASSERT_EQ(execute_request("rebuild {}"), "");
+  clones_->verify_all_views();
+  clones_->delete_all_volumes();
+  expect_used_blocks(0);
+}
+
+}  // namespace
+}  // namespace catena::sim

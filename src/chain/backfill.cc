@@ -32,33 +32,47 @@ IntervalSet select_removable_versions(IntervalSet gaps, const IntervalSet& versi
 }  // namespace
 
 void Backfill::run() {
-  if (get_log().is_full()) {
-    end(proto::GrantReport::FINISHED);
+  const IntervalSet gaps = get_unfinished_gaps();
+  if (gaps.empty()) {
+    // The source that covers the first index of a gap can always shorten it.
+    end(is_at_gap_limit_ && !get_log().is_full() ? proto::GrantReport::FAILED
+                                                 : proto::GrantReport::FINISHED);
     return;
   }
   fetch_cursor_ = get_log().get_cursor();
   if (fetch_cursor_.versions.empty()) {
-    fetch_cursor_ = {get_log().get_gaps(), 0};
+    const Layer layer = get_log().get_layer(gaps.get_intervals().front().begin);
+    fetch_cursor_ = {get_log().get_gaps().intersect(layer.versions), 0};
   } else {
     count_probe("chain.backfill_resumed");
   }
+  layer_ = get_log().get_layer(fetch_cursor_.versions.get_intervals().front().begin);
   is_last_pass_ = fetch_cursor_.next_block == 0;
   fetch_next_batch();
 }
 
-void Backfill::handle_reserve_reached() {
-  get_lifetime().reset();
-  apply_tombstones(0);
+void Backfill::handle_restart() {
+  is_fetching_ = false;
+  is_installing_ = false;
+  fetched_batches_.clear();
+  unsynced_batch_count_ = 0;
 }
 
-void Backfill::apply_tombstones(std::uint64_t first_block) {
-  if (first_block == kMaxVolumeBlockCount) {
+void Backfill::handle_reserve_reached() {
+  get_lifetime().reset();
+  apply_tombstones({});
+}
+
+void Backfill::apply_tombstones(LayerCursor cursor) {
+  std::optional<BlockQuery> query = make_tombstone_query(get_log(), cursor);
+  if (!query) {
     end(proto::GrantReport::OUT_OF_SPACE);
     return;
   }
-  fetch(make_tombstone_query(get_log(), first_block), [this](FetchedBlocks fetched) {
-    const auto resume = [this, block = fetched.next_block] { apply_tombstones(block); };
-    lower_version_bounds(fetched.batch, get_log().get_gaps());
+  fetch(std::move(*query), [this](FetchedBlocks fetched) {
+    const auto resume = [this, next = prepare_tombstone_batch(get_log(), fetched)] {
+      apply_tombstones(next);
+    };
     if (fetched.batch.extents.empty()) {
       resume();
     } else {
@@ -66,6 +80,12 @@ void Backfill::apply_tombstones(std::uint64_t first_block) {
       install(std::move(fetched.batch), resume);
     }
   });
+}
+
+IntervalSet Backfill::get_unfinished_gaps() const {
+  IntervalSet gaps = get_log().get_gaps();
+  gaps.remove_all(finished_versions_);
+  return gaps;
 }
 
 void Backfill::fetch_next_batch() {
@@ -76,6 +96,7 @@ void Backfill::fetch_next_batch() {
   is_fetching_ = true;
   fetch({.range = {fetch_cursor_.next_block, kMaxVolumeBlockCount},
          .versions = fetch_cursor_.versions,
+         .layer = layer_,
          .max_continuation_count = kBatchesPerRequest - 1},
         [this](FetchedBlocks fetched) { handle_batch(std::move(fetched)); });
 }
@@ -104,6 +125,10 @@ void Backfill::install_next_batch() {
     return;
   }
   is_installing_ = true;
+  if (layer_.layout_index != get_log().get_layout().index) {
+    restart();
+    return;
+  }
   BlockBatch& batch = fetched_batches_.front().batch;
   const std::uint64_t byte_count = batch.blocks.data.size();
   if (batch.extents.empty()) {
@@ -123,7 +148,7 @@ bool Backfill::accept_lost_blocks(const BlockBatch& batch) {
   if (blocks.empty()) {
     return true;
   }
-  const IntervalSet coverage = get_log().get_coverage();
+  const IntervalSet coverage = get_log().get_coverage().intersect(batch.layer_versions);
   const IntervalSet unrepairable_blocks = decode_intervals(get_grant().unrepairable_blocks());
   const auto is_acceptable = [&](const Extent& extent) {
     const IntervalSet range{extent.get_range()};
@@ -134,7 +159,7 @@ bool Backfill::accept_lost_blocks(const BlockBatch& batch) {
     return false;
   }
   count_probe("chain.lost_blocks_copied");
-  record_damage(get_context(), get_log(), blocks);
+  record_damage(get_context(), get_log(), layer_.get_first_version(), blocks);
   return true;
 }
 
@@ -157,15 +182,16 @@ void Backfill::handle_installed(std::uint64_t copied_bytes) {
   }));
   if (cursor.next_block < kMaxVolumeBlockCount) {
     install_next_batch();
-  } else if (is_last_pass_) {
-    end(proto::GrantReport::FINISHED);
-  } else if (is_at_gap_limit) {
-    // The source that covers the first index of a gap can always shorten it.
-    count_probe("chain.gap_split_refused");
-    end(proto::GrantReport::FAILED);
-  } else {
-    run();
+    return;
   }
+  if (is_at_gap_limit) {
+    count_probe("chain.gap_split_refused");
+    is_at_gap_limit_ = true;
+  }
+  if (is_last_pass_ || is_at_gap_limit) {
+    finished_versions_.add({layer_.get_first_version(), layer_.get_end_version()});
+  }
+  run();
 }
 
 }  // namespace catena

@@ -12,12 +12,18 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
     return make_error(ErrorCode::kCorruption, "peer cannot supply volume={} first_block={}",
                       query.volume, query.range.begin);
   };
+  if (reply.is_layout_newer()) {
+    return make_error(ErrorCode::kFailedPrecondition, "peer has passed volume={} layout_index={}",
+                      query.volume, query.layer.layout_index);
+  }
   if (reply.is_failed() || reply.next_block() <= query.range.begin ||
       reply.next_block() > query.range.end) {
     return make_failure();
   }
   FetchedBlocks fetched{decode_intervals(reply.covered_versions()).intersect(query.versions),
                         reply.next_block()};
+  fetched.batch.layer_versions = query.layer.versions;
+  fetched.batch.layout_index = query.layer.layout_index;
   std::uint64_t position = query.range.begin;
   std::uint64_t data_block_count = 0;
   for (const proto::BlockReply::Extent& extent : reply.extents()) {
@@ -75,6 +81,11 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
   message.set_first_block(query.range.begin);
   message.set_end_block(query.range.end);
   *message.mutable_versions() = encode_intervals(query.versions);
+  if (query.layer.layout_index != 0) {
+    *message.mutable_layer_versions() = encode_intervals(query.layer.versions);
+    message.set_layout_index(query.layer.layout_index);
+    message.set_forgotten_revert_index(query.forgotten_revert_index);
+  }
   message.set_omit_data(!query.include_data);
   message.set_omit_data_extents(!query.include_data_extents);
   message.set_max_continuation_count(query.max_continuation_count);

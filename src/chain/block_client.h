@@ -5,6 +5,7 @@
 #include <map>
 
 #include "chain/byte_window.h"
+#include "chain/range_map.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "store/store.h"
@@ -18,6 +19,7 @@ struct BlockQuery {
   std::uint64_t grant_id = 0;
   Interval range;
   IntervalSet versions;
+  Layer layer;  // Of the requester. The fetched batches belong to it.
   bool include_data = true;
   bool include_data_extents = true;          // If both are false, the reply has only tombstones.
   std::uint32_t max_continuation_count = 0;  // Further batches that the source may send unasked.
@@ -25,6 +27,7 @@ struct BlockQuery {
   LogIndex first_covered_version = 0;
   Rollbacks rollbacks;
   google::protobuf::RepeatedPtrField<proto::RetainedReplica> retained;  // Of a repair.
+  LogIndex forgotten_revert_index = 0;                                  // Of a repair.
 };
 
 struct FetchedBlocks {
@@ -43,7 +46,8 @@ void continue_query(BlockQuery& query, const FetchedBlocks& fetched);
 // Fetches committed blocks from other servers and validates the replies against the query.
 class BlockClient {
  public:
-  // The error is kTimeout without a reply, and kCorruption if the peer cannot supply the blocks.
+  // The error is kTimeout without a reply, kCorruption if the peer cannot supply the blocks, and
+  // kFailedPrecondition if it has a newer layout than the query.
   using Completion = std::move_only_function<void(Result<FetchedBlocks>)>;
 
   BlockClient(EventLoop& loop, Transport& transport)

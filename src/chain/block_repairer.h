@@ -24,10 +24,20 @@ class BlockRepairer {
   BlockRepairer(ChainContext& context, ReplicaLog& log) : context_(context), log_(log) {}
 
   // Like Store::read, but repairs damaged blocks first.
-  void read_repairing(Interval range, Store::Completion<ReadResult> completion);
+  void read_repairing(LogIndex view_index, Interval range,
+                      Store::Completion<ReadResult> completion);
 
  private:
+  struct Target {
+    std::uint64_t block = 0;
+    LogIndex version = 0;  // Of its layer.
+
+    auto operator<=>(const Target&) const = default;
+    [[nodiscard]] Interval get_range() const { return {block, block + 1}; }
+  };
+
   struct Repair {
+    Layer layer;
     std::vector<NodeId> remaining_peers;
     bool may_have_unreachable_copy = false;
     std::optional<LogIndex> lost_version;
@@ -35,17 +45,20 @@ class BlockRepairer {
   };
 
   // Completes a read of `range` in which `content` stands for `block`.
-  void read_around_block(Interval range, std::uint64_t block, const BlockData& content,
-                         Store::Completion<ReadResult> completion);
-  void repair(std::uint64_t block, Completion completion);
-  void fetch_from_next_peer(std::uint64_t block);
-  void install(std::uint64_t block, FetchedBlocks fetched);
-  void verify(std::uint64_t block);
-  void complete(std::uint64_t block, const Result<BlockData>& result);
+  void read_around_block(LogIndex view_index, Interval range, std::uint64_t block,
+                         const BlockData& content, Store::Completion<ReadResult> completion);
+  void repair(Target target, Completion completion);
+  void fetch_from_next_peer(Target target);
+  void install(Target target, FetchedBlocks fetched);
+  void verify(Target target);
+  void complete(Target target, const Result<BlockData>& result);
+
+  // If the layout has changed, completes the repair so that its readers begin again.
+  [[nodiscard]] bool abandon_if_outdated(Target target);
 
   ChainContext& context_;
   ReplicaLog& log_;
-  std::map<std::uint64_t, Repair> repairs_;
+  std::map<Target, Repair> repairs_;
   Lifetime lifetime_;
 };
 

@@ -28,6 +28,17 @@ bool is_valid(const proto::BlockRequest& request) {
           (request.omit_data() && request.omit_data_extents()));
 }
 
+Layer get_requested_layer(const proto::BlockRequest& request) {
+  IntervalSet versions = decode_intervals(request.layer_versions()).intersect({kVersionRange});
+  return versions.empty() ? Layer() : Layer{std::move(versions), request.layout_index()};
+}
+
+// Returns whether `log` may hold discarded writes under versions that the request selects.
+bool is_divergent(const ReplicaLog& log, const proto::BlockRequest& request) {
+  return is_divergent(log.get_position(), request.rollbacks()) ||
+         log.get_commit_index() < request.forgotten_revert_index();
+}
+
 double get_burst_bytes(const proto::Grant& grant) {
   return static_cast<double>(
       get_grant_burst_bytes(grant.bytes_per_second(), grant.preferred_burst_bytes()));
@@ -56,6 +67,21 @@ void keep_first_extents(ScanResult& result, std::size_t count) {
     count_probe("chain.block_reply_truncated");
     result.next_block = result.batch.extents[count].first_block;
     truncate_batch(result.batch, count);
+  }
+}
+
+// The requested layer may span several of this replica.
+void record_lost_extents(Replica& replica, const BlockBatch& batch) {
+  std::map<LogIndex, IntervalSet> lost_blocks;  // By the first version of the layer.
+  for (const Extent& extent : batch.extents) {
+    if (extent.kind == ExtentKind::kLost) {
+      const LogIndex version = std::max(extent.version, get_layer(batch).get_first_version());
+      lost_blocks[replica.find_log()->get_layer(version).get_first_version()].add(
+          extent.get_range());
+    }
+  }
+  for (const auto& [version, blocks] : lost_blocks) {
+    replica.handle_damage(version, blocks);
   }
 }
 
@@ -193,15 +219,18 @@ void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback 
   const Replica* replica = find_replica_(volume);
   // A divergent replica may be emptied during the scan, and is then no longer divergent.
   if (replica == nullptr || replica->find_log() == nullptr ||
-      is_divergent(replica->find_log()->get_position(), request.message.rollbacks())) {
+      is_divergent(*replica->find_log(), request.message)) {
     handle_scan(std::move(request), limits, {},
                 make_error(ErrorCode::kNotFound, "volume={}", volume), std::move(callback));
     return;
   }
+  Layer layer = get_requested_layer(request.message);
   ScanRequest scan{.range = {request.message.first_block(), request.message.end_block()},
                    .versions = decode_intervals(request.message.versions()),
                    .max_block_count = limits.block_count,
-                   .include_data = !request.message.omit_data()};
+                   .include_data = !request.message.omit_data(),
+                   .layer_versions = std::move(layer.versions),
+                   .layout_index = layer.layout_index};
   if (request.message.omit_data() && request.message.omit_data_extents()) {
     scan.max_block_count = kMaxBatchExtentCount;
   }
@@ -242,11 +271,13 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
   reply.message.set_continued_block(request.is_continuation ? request.message.first_block() : 0);
   Replica* replica = find_replica_(request.message.volume_id());
   const ReplicaLog* log = replica == nullptr ? nullptr : replica->find_log();
-  if (log == nullptr || !result || is_divergent(log->get_position(), request.message.rollbacks())) {
+  if (log == nullptr || is_divergent(*log, request.message) || !result) {
+    reply.message.set_is_layout_newer(!result &&
+                                      result.error().code == ErrorCode::kFailedPrecondition);
     callback(std::move(reply));
     return;
   }
-  replica->handle_damage(select_blocks(result->batch.extents, ExtentKind::kLost));
+  record_lost_extents(*replica, result->batch);
   if (request.message.omit_data_extents()) {
     keep_tombstones(result->batch);
   }

@@ -54,7 +54,9 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
   }
   if (position_.is_head()) {
     ownership_ = std::make_unique<OwnershipHandler>(context, position_, log, replicator_);
-    sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer, *ownership_);
+    snapshots_ = std::make_unique<SnapshotHandler>(context, log, replicator_, *ownership_);
+    sequencer_ =
+        std::make_unique<Sequencer>(context, log, replicator_, repairer, *ownership_, *snapshots_);
     handle_volume_update();
   }
 }
@@ -102,8 +104,17 @@ void ChainMember::handle_owner_answer(const proto::OwnerQuery& answer) {
   }
 }
 
-void ChainMember::handle_read(NodeId gateway, const ReadRequest& request) {
-  reader_.handle_request(gateway, request);
+void ChainMember::handle_read(NodeId gateway, const ReadRequest& request,
+                              std::optional<ReadView> view) {
+  reader_.handle_request(gateway, request, view);
+}
+
+void ChainMember::handle_snapshot_request(NodeId sender, proto::SnapshotRequest request) {
+  if (snapshots_ && context_.is_format_3_enabled()) {
+    snapshots_->handle_request(sender, std::move(request));
+    sequencer_->admit_requests();
+    start_ticks();
+  }
 }
 
 void ChainMember::handle_progress(NodeId sender, const Progress& progress,
@@ -151,6 +162,9 @@ void ChainMember::handle_connection_closed(NodeId peer, Lane lane) {
 }
 
 bool ChainMember::handle_tick(TimePoint now) {
+  if (snapshots_) {
+    snapshots_->handle_tick(now);
+  }
   const auto is_recent = [now](const std::optional<TimePoint>& time) {
     return time && now - *time < kForwardingWindow;
   };
@@ -201,7 +215,8 @@ bool ChainMember::has_waiting_writes() const {
   if (!log_.get_records().empty() || is_short_of_space()) {
     return true;
   }
-  return sequencer_ && (sequencer_->has_queued_requests() || ownership_->has_queued_requests());
+  return sequencer_ && (sequencer_->has_queued_requests() || ownership_->has_queued_requests() ||
+                        snapshots_->has_queued_request());
 }
 
 bool ChainMember::has_unreachable_member() const {

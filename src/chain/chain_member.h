@@ -44,7 +44,8 @@ class ChainMember {
   void handle_owner_answer(const proto::OwnerQuery& answer);
   // The head has answered a request that this member relayed.
   void handle_relayed_reply() { unanswered_relay_time_.reset(); }
-  void handle_read(NodeId gateway, const ReadRequest& request);
+  void handle_read(NodeId gateway, const ReadRequest& request, std::optional<ReadView> view);
+  void handle_snapshot_request(NodeId sender, proto::SnapshotRequest request);
   void handle_progress(NodeId sender, const Progress& progress, std::optional<Record> record);
   void handle_commit(NodeId sender, const Commit& commit);
   void handle_lease_grant(NodeId sender, const Lease& lease);
@@ -82,6 +83,7 @@ class ChainMember {
   Reader reader_;
   // Only on the head.
   std::unique_ptr<OwnershipHandler> ownership_;
+  std::unique_ptr<SnapshotHandler> snapshots_;
   std::unique_ptr<Sequencer> sequencer_;
 
   NodeId last_writer_ = NodeId::kNone;

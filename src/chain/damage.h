@@ -7,14 +7,15 @@
 
 namespace catena {
 
-// Adds `blocks` to the damaged blocks of the replica, and reports them if any of them is new.
-void record_damage(ChainContext& context, ReplicaLog& log, const IntervalSet& blocks);
+// Adds `blocks` to the damaged blocks of the layer with `version`, and reports them if any is new.
+void record_damage(ChainContext& context, ReplicaLog& log, LogIndex version,
+                   const IntervalSet& blocks);
 
 // Asks for another repair of the damaged blocks, which begins by reading them again.
 void request_damage_check(ChainContext& context, ReplicaLog& log);
 
-// Returns the query for whatever another replica holds in `range`.
-BlockQuery make_repair_query(const ReplicaLog& log, Interval range);
+// Returns the query for whatever another replica holds in `range` of `layer`.
+BlockQuery make_repair_query(const ReplicaLog& log, Layer layer, Interval range);
 
 // Turns the reply to a repair query that began at `first_block` into a batch for a replica with
 // `commit_index`. The batch has a tombstone of version 0 where the source has nothing.

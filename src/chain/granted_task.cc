@@ -11,6 +11,9 @@ constexpr Duration kMinFetchTimeout = 1s;
 // The short timeout returns after kSlowSourceDuration, so that the other sources are tried again.
 constexpr Duration kSlowFetchTimeout = 5s;
 constexpr Duration kSlowSourceDuration = 30s;
+// The commit that the source has seen reaches a member of a working chain within this time.
+constexpr Duration kRestartDelay = 20ms;
+constexpr int kMaxRestartCount = 50;
 
 }  // namespace
 
@@ -84,6 +87,8 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
         attempt_count = 1;
       }
       callback(std::move(*fetched));
+    } else if (fetched.error().code == ErrorCode::kFailedPrecondition) {
+      restart();
     } else if (fetched.error().code == ErrorCode::kTimeout && !is_source_slow &&
                attempt_count < kMaxFetchAttemptCount) {
       fetch(std::move(query), std::move(callback), attempt_count + 1);
@@ -97,6 +102,20 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
   };
   context_.block_client.fetch(NodeId{grant_.source()}, std::move(query), timeout,
                               lifetime_.guard(std::move(handle_result)));
+}
+
+void GrantedTask::restart() {
+  count_probe("chain.task_restarted_for_layout");
+  const LogIndex layout_index = log_.get_layout().index;
+  restart_count_ =
+      std::exchange(restart_layout_index_, layout_index) == layout_index ? restart_count_ + 1 : 1;
+  if (restart_count_ > kMaxRestartCount) {
+    end(proto::GrantReport::FAILED);
+    return;
+  }
+  lifetime_.reset();
+  handle_restart();
+  context_.loop.start_timer(kRestartDelay, lifetime_.guard([this] { run(); }));
 }
 
 void GrantedTask::install(BlockBatch batch, Callback callback) {
@@ -116,6 +135,8 @@ void GrantedTask::install(BlockBatch batch, Callback callback) {
                            } else if (status.error().code == ErrorCode::kNoSpace) {
                              count_probe("chain.copy_stopped_at_reserve");
                              handle_reserve_reached();
+                           } else if (status.error().code == ErrorCode::kFailedPrecondition) {
+                             restart();
                            } else {
                              end(proto::GrantReport::FAILED);
                            }

@@ -32,17 +32,21 @@ class GrantedTask {
   [[nodiscard]] std::uint64_t get_copied_bytes() const { return copied_bytes_; }
 
  protected:
+  // Begins the work at the replica's cursor. It runs again after each restart.
   virtual void run() = 0;
+  virtual void handle_restart() = 0;
   virtual void handle_end() {}  // Runs before the end is reported.
   // Runs instead of the callback of an install that does not fit above the reserve.
   virtual void handle_reserve_reached() { end(proto::GrantReport::OUT_OF_SPACE); }
 
   // The callbacks of the following run only on success, that of `fetch` once for each batch. A
-  // failure ends the task.
+  // failure ends the task, and an outdated layer restarts it.
   void fetch(BlockQuery query, std::move_only_function<void(FetchedBlocks)> callback,
              int attempt_count = 1);
   // Never takes free space below the reserve. A batch that only replaces blocks needs none.
   void install(BlockBatch batch, Callback callback);
+  // Abandons the work in progress, because the layout has changed here or at the source.
+  void restart();
 
   [[nodiscard]] const proto::Grant& get_grant() const { return grant_; }
   [[nodiscard]] ChainContext& get_context() const { return context_; }
@@ -57,6 +61,8 @@ class GrantedTask {
   TimePoint start_time_;
   State state_ = proto::GrantReport::RUNNING;
   std::uint64_t copied_bytes_ = 0;
+  int restart_count_ = 0;  // With `restart_layout_index_`.
+  LogIndex restart_layout_index_ = 0;
   RecoveryAccount& account_;
   Timer expiry_timer_;
   Lifetime lifetime_;

@@ -29,7 +29,10 @@ void serve_log_request(Transport& transport, NodeId sender, const LogRequest& re
   OwnerTable::Encoding encoding;
   std::vector<std::byte> body;
   append_bytes(body, log.get_owner_table().encode(encoding));
-  const LogReply reply{request.volume, request.epoch, static_cast<std::uint32_t>(body.size())};
+  const std::string snapshot_table = log.get_snapshot_table().encode();
+  const LogReply reply{request.volume, request.epoch, static_cast<std::uint32_t>(body.size()),
+                       static_cast<std::uint32_t>(snapshot_table.size())};
+  append_bytes(body, to_bytes(snapshot_table));
   for (const Record& record : log.get_records()) {
     if (record.index > request.last_index || body.size() > kMaxReplySize) {
       break;
@@ -56,20 +59,29 @@ LogFetcher::LogFetcher(ChainContext& context, ReplicaLog& log, proto::Prepare pr
 }
 
 void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body) {
-  if (sender != NodeId{prepare_.source()} || reply.state_size > body.size()) {
+  if (sender != NodeId{prepare_.source()} ||
+      std::uint64_t{reply.state_size} + reply.table_size > body.size()) {
     return;
   }
   const auto table = OwnerTable::decode(body.take_prefix(reply.state_size).get_bytes());
-  if (!table) {
+  auto snapshot_table =
+      SnapshotTable::decode(to_string_view(body.take_prefix(reply.table_size).get_bytes()));
+  if (!table || !snapshot_table) {
     return;
   }
   const LogIndex previous_last_index = log_.get_last_index();
   if (previous_last_index < prepare_.base_index()) {
+    if (const Status status = validate_snapshot_table(*snapshot_table); !status) {
+      complete(status);
+      return;
+    }
     if (!prepare_.rollbacks().empty()) {
       // The commit index may now pass a rollback's last index, and the Prepare may never complete.
       log_.set_previous_epoch(prepare_.previous_epoch());
     }
-    log_.skip_to(prepare_.base_index(), *table);
+    log_.skip_to(prepare_.base_index(), *table, std::move(*snapshot_table));
+  } else if (snapshot_table->has_parent(kLiveView)) {
+    log_.attach_parent();
   }
   const RecoveryAccount& account = context_.ledger.get_account(log_.get_volume());
   while (auto record = take_record(body)) {
@@ -95,6 +107,23 @@ void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body)
     attempt_count_ = 0;
     send_request();
   }
+}
+
+Status LogFetcher::validate_snapshot_table(const SnapshotTable& table) const {
+  const LogIndex commit_index = log_.get_commit_index();
+  if (const LogIndex revert_index = table.get_message().forgotten_revert_index();
+      commit_index != 0 && commit_index < revert_index) {
+    return make_error(ErrorCode::kCorruption,
+                      "commit_index={} precedes the forgotten revert at index={}", commit_index,
+                      revert_index);
+  }
+  const LayerLayout layout = table.make_layout();
+  const auto new_count = std::ranges::count_if(
+      layout.snapshot_indexes, [&](LogIndex index) { return index > commit_index; });
+  if (kSlotsPerSnapshot * new_count > context_.store.count_free_slots()) {
+    return make_error(ErrorCode::kNoSpace, "no metadata space for snapshot_count={}", new_count);
+  }
+  return validate_layout_change(log_.get_layout(), commit_index, layout, prepare_.base_index());
 }
 
 void LogFetcher::send_request() {

@@ -16,7 +16,8 @@ void serve_log_request(Transport& transport, NodeId sender, const LogRequest& re
 // Extends a log to the last index of a Prepare, with a gap if it ends before the base index.
 class LogFetcher {
  public:
-  // The error is kTimeout if the source is silent and kNoSpace if the records do not fit.
+  // The error is kTimeout if the source is silent and kNoSpace if the records do not fit. It is
+  // kCorruption if the log may hold discarded writes that the source's table no longer lists.
   // The completion may destroy the fetcher.
   using Completion = std::move_only_function<void(Status)>;
 
@@ -25,6 +26,7 @@ class LogFetcher {
   void handle_reply(NodeId sender, const LogReply& reply, Buffer body);
 
  private:
+  [[nodiscard]] Status validate_snapshot_table(const SnapshotTable& table) const;
   void send_request();
   void handle_timeout(Duration waited);
   void complete(Status status);

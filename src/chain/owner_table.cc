@@ -60,6 +60,9 @@ void OwnerTable::apply(const Record& record) {
     case RecordKind::kZero:
       apply_write(record);
       break;
+    case RecordKind::kFill:
+      state_.written_blocks += record.blocks.get_block_count();
+      break;
     case RecordKind::kOpenClient:
       ++state_.client_count;
       break;

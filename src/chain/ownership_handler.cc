@@ -118,6 +118,24 @@ void OwnershipHandler::append_tag(const Tag& tag) {
   }
 }
 
+bool OwnershipHandler::try_end_sessions() {
+  if (table_.find_sessions() != nullptr && replicator_.can_append()) {
+    append_tag(OwnerTag{.kind = RecordKind::kEndSessions});
+  }
+  return replicator_.can_append();
+}
+
+void OwnershipHandler::release_ended_owner() {
+  if (const OwnerTable::State& state = table_.get_state(); state.owner.number != 0) {
+    monitor_.record_wait(state, context_.loop.get_time());
+    monitor_.should_release(state.owner_never_expires != 0) ? release_owner() : query_owner();
+  }
+}
+
+void OwnershipHandler::outdate_clients() {
+  append_tag(OwnerTag{.number = table_.get_attachment_sequence(), .kind = RecordKind::kAttach});
+}
+
 void OwnershipHandler::append_attachment() {
   count_probe("chain.attachment_applied");
   const proto::VolumeSpec& spec = log_.get_activation().spec();

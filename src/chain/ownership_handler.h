@@ -33,6 +33,12 @@ class OwnershipHandler {
   [[nodiscard]] const OwnerTable& get_table() const { return table_; }
   // Assigns the next index to `record`, and appends it.
   void append(Record record);
+  // Returns whether a record that needs the end of the sessions may be appended now.
+  [[nodiscard]] bool try_end_sessions();
+  // The following two require that. The first asks the owner's gateway, and acts on an earlier
+  // answer. The second has the effect of an attachment to nobody.
+  void release_ended_owner();
+  void outdate_clients();
 
  private:
   using Result = proto::OwnershipReply::Result;

@@ -51,10 +51,15 @@ LogIndex RangeMap::get_version(std::uint64_t block) const {
 }
 
 void load_range_map(Store& store, VolumeId volume, Interval range,
-                    Store::Completion<RangeMap> completion, bool verifies_data, RangeMap prefix) {
+                    Store::Completion<RangeMap> completion, bool verifies_data, const Layer& layer,
+                    RangeMap prefix) {
   store.scan(volume,
-             {.range = range, .versions = get_all_versions(), .include_data = verifies_data},
-             [&store, volume, range, verifies_data, completion = std::move(completion),
+             {.range = range,
+              .versions = layer.versions,
+              .include_data = verifies_data,
+              .layer_versions = layer.versions,
+              .layout_index = layer.layout_index},
+             [&store, volume, range, verifies_data, layer, completion = std::move(completion),
               map = std::move(prefix)](const Result<ScanResult>& result) mutable {
                if (!result) {
                  completion(std::unexpected(result.error()));
@@ -65,7 +70,7 @@ void load_range_map(Store& store, VolumeId volume, Interval range,
                  completion(std::move(map));
                } else {
                  load_range_map(store, volume, {result->next_block, range.end},
-                                std::move(completion), verifies_data, std::move(map));
+                                std::move(completion), verifies_data, layer, std::move(map));
                }
              });
 }

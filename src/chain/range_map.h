@@ -1,11 +1,26 @@
 #pragma once
 
-#include <limits>
 #include <vector>
 
 #include "store/store.h"
 
 namespace catena {
+
+// One layer of a replica, and the index of the layout that defines it.
+struct Layer {
+  IntervalSet versions{kVersionRange};
+  LogIndex layout_index = 0;
+
+  [[nodiscard]] LogIndex get_first_version() const {
+    return versions.get_intervals().front().begin;
+  }
+  [[nodiscard]] LogIndex get_end_version() const { return versions.get_intervals().back().end; }
+  [[nodiscard]] bool is_open() const { return get_end_version() == kVersionRange.end; }
+};
+
+inline Layer get_layer(const BlockBatch& batch) {
+  return {batch.layer_versions, batch.layout_index};
+}
 
 IntervalSet select_blocks(const std::vector<Extent>& extents, ExtentKind kind);
 // Removes all but the first `count` extents of `batch`, with their blocks.
@@ -26,12 +41,11 @@ struct RangeMap {
   [[nodiscard]] LogIndex get_version(std::uint64_t block) const;
 };
 
-inline IntervalSet get_all_versions() { return {{1, std::numeric_limits<LogIndex>::max()}}; }
-
 // Scans until the whole of `range`, which should be small, is examined. Reads data only with
-// `verifies_data`, which turns damaged blocks into lost extents.
+// `verifies_data`, which turns damaged blocks into lost extents. Fails with kFailedPrecondition
+// once `layer` is outdated.
 void load_range_map(Store& store, VolumeId volume, Interval range,
                     Store::Completion<RangeMap> completion, bool verifies_data = false,
-                    RangeMap prefix = {});
+                    const Layer& layer = {}, RangeMap prefix = {});
 
 }  // namespace catena

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxUnansweredCount = 1024;
 constexpr std::uint32_t kMaxIntervalCount = 1U << 14U;
+constexpr std::uint64_t kMaxSnapshotTableBytes = 32 * kKiB;
 // The reader uses this share of a lease, so every clock may be 5% fast or slow.
 constexpr int kUsableLeasePercent = 90;
 
@@ -23,17 +24,42 @@ std::uint32_t get_max_interval_count(const ReadRequest& request) {
 }
 
 std::uint64_t get_max_reply_bytes(const ReadRequest& request) {
+  if (request.kind == ReadKind::kSnapshotTable) {
+    return kMaxSnapshotTableBytes;
+  }
   return request.kind == ReadKind::kData
              ? request.block_count * kBlockSize
              : std::min<std::uint64_t>(get_max_interval_count(request), request.block_count) *
                    sizeof(Interval);
 }
 
-bool is_valid(const ReadRequest& request) {
+bool is_valid(const ReadRequest& request, bool has_view) {
   return request.block_count > 0 &&
          is_valid_block_range(request.first_block, request.block_count) &&
          (request.kind == ReadKind::kAllocation ||
+          (has_view &&
+           (request.kind == ReadKind::kChanges || request.kind == ReadKind::kSnapshotTable)) ||
           (request.kind == ReadKind::kData && request.block_count <= kMaxTransferBlockCount));
+}
+
+// Returns the versions after the first snapshot of `view` and through the second.
+std::optional<Interval> find_versions(const SnapshotTable& table, const ReadView& view) {
+  const proto::Snapshot* since = table.find_by_id(view.since_snapshot_id);
+  const proto::Snapshot* last = table.find_by_id(view.snapshot_id);
+  if ((since == nullptr && view.since_snapshot_id != 0) ||
+      (last == nullptr && view.snapshot_id != 0)) {
+    return std::nullopt;
+  }
+  return Interval{since == nullptr ? kVersionRange.begin : since->index() + 1,
+                  last == nullptr ? kVersionRange.end : last->index() + 1};
+}
+
+std::uint64_t make_block_mask(const IntervalSet& blocks, std::uint64_t first_block) {
+  std::uint64_t mask = 0;
+  for (const auto [begin, end] : blocks.get_intervals()) {
+    mask |= UINT64_MAX >> (64 - (end - begin)) << (begin - first_block);
+  }
+  return mask;
 }
 
 }  // namespace
@@ -46,7 +72,8 @@ Reader::Reader(ChainContext& context, const ChainPosition& position, const Repli
       replicator_(replicator),
       repairer_(repairer) {}
 
-void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
+void Reader::handle_request(NodeId gateway, const ReadRequest& request,
+                            std::optional<ReadView> view) {
   const ClientKey key(gateway, request.client_id);
   auto entry = clients_.find(key);
   if (entry != clients_.end() &&
@@ -56,10 +83,11 @@ void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
     return;
   }
   RequestMemory::Reservation memory = context_.request_memory.try_reserve(0);
-  if (!is_valid(request) || !log_.is_full() || !memory ||
+  if (!is_valid(request, view.has_value()) || !log_.is_full() || !memory ||
       unanswered_count_ >= kMaxUnansweredCount) {
-    send_read_reply(context_.transport, gateway, request,
-                    is_valid(request) ? ReplyStatus::kRetryLater : ReplyStatus::kInvalid);
+    send_read_reply(
+        context_.transport, gateway, request,
+        is_valid(request, view.has_value()) ? ReplyStatus::kRetryLater : ReplyStatus::kInvalid);
     return;
   }
   ++unanswered_count_;
@@ -70,14 +98,18 @@ void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
   }
   Client& client = entry->second;
   client.unanswered_reads.push_back({request.request_id, std::move(memory)});
-  auto fetch = [this, gateway, request, previous_request_time = last_request_time_] {
-    start_fetch({gateway, request, previous_request_time});
+  auto fetch = [this, gateway, request, view, previous_request_time = last_request_time_] {
+    start_fetch({gateway, request, view, previous_request_time});
   };
   client.needs_request = true;
   update_client(entry);
-  if (const Record* overlap = log_.find_last_overlap(get_range(request))) {
+  const bool is_live =
+      !view || (view->snapshot_id == 0 && request.kind != ReadKind::kSnapshotTable);
+  if (const LogIndex index =
+          is_live ? log_.find_last_dependency(get_range(request)) : log_.get_pending_table_index();
+      index != 0) {
     count_probe("chain.read_waited_for_commit");
-    replicator_.wait_for_commit(overlap->index, fetch);
+    replicator_.wait_for_commit(index, fetch);
   } else {
     fetch();
   }
@@ -189,52 +221,92 @@ void Reader::start_fetch(Read read) {
   Client& client = find_client(read)->second;
   std::ranges::find(client.unanswered_reads, read.request.request_id, &UnansweredRead::request_id)
       ->memory = std::move(memory);
-  if (read.request.kind == ReadKind::kData) {
-    fetch_data(std::move(read));
+  const SnapshotTable& table = log_.get_snapshot_table();
+  const std::optional<Interval> versions =
+      read.view ? find_versions(table, *read.view) : kVersionRange;
+  read.table_index = log_.get_layout().index;
+  read.view_reply.has_parent = versions && table.has_parent(versions->end - 1) ? 1 : 0;
+  if (!versions) {
+    read.status = ReplyStatus::kNoSnapshot;
+    handle_fetched(std::move(read));
+  } else if (versions->begin >= versions->end || (!read.view && read.view_reply.has_parent != 0)) {
+    read.status = ReplyStatus::kInvalid;
+    handle_fetched(std::move(read));
+  } else if (read.request.kind == ReadKind::kData) {
+    fetch_data(std::move(read), versions->end - 1);
+  } else if (read.request.kind == ReadKind::kSnapshotTable) {
+    read.block_count = read.request.block_count;
+    read.payload.data = Buffer::copy_from(to_bytes(table.encode()));
+    handle_fetched(std::move(read));
   } else {
-    fetch_allocation(std::move(read));
+    fetch_intervals(std::move(read), *versions);
   }
 }
 
-void Reader::fetch_data(Read read) {
+void Reader::fetch_data(Read read, LogIndex view_index) {
   const Interval range = get_range(read.request);
   const TimePoint start_time = context_.loop.get_time();
   replicator_.record_request(read.request.block_count, start_time);
-  repairer_.read_repairing(range, lifetime_.guard([this, start_time, read = std::move(read)](
-                                                      Result<ReadResult> result) mutable {
-    const TimePoint now = context_.loop.get_time();
-    context_.metrics.read_latencies.add_latency(now - start_time);
-    if (result) {
-      context_.contention.record_read(result->blocks.data.size(), now - start_time, now);
-      read.contention = context_.contention.get_read_contention(now - start_time,
-                                                                result->disk_request_count, now);
-      read.block_count = read.request.block_count;
-      read.payload = std::move(result->blocks);
-    } else {
-      read.status = get_failed_read_status(result.error());
-    }
-    handle_fetched(std::move(read));
-  }));
+  repairer_.read_repairing(
+      view_index, range,
+      lifetime_.guard(
+          [this, start_time, read = std::move(read)](Result<ReadResult> result) mutable {
+            const TimePoint now = context_.loop.get_time();
+            context_.metrics.read_latencies.add_latency(now - start_time);
+            if (result) {
+              context_.contention.record_read(result->blocks.data.size(), now - start_time, now);
+              read.contention = context_.contention.get_read_contention(
+                  now - start_time, result->disk_request_count, now);
+              read.block_count = read.request.block_count;
+              read.payload = std::move(result->blocks);
+              if (read.view_reply.has_parent != 0) {
+                read.view_reply.unwritten_mask =
+                    make_block_mask(result->unwritten_blocks, read.request.first_block);
+              }
+            } else {
+              read.status = get_failed_read_status(result.error());
+            }
+            handle_fetched(std::move(read));
+          }));
 }
 
-void Reader::fetch_allocation(Read read) {
+void Reader::fetch_intervals(Read read, Interval versions) {
   const Interval range = get_range(read.request);
   const std::uint32_t max_interval_count = get_max_interval_count(read.request);
-  context_.store.find_allocated(
-      position_.volume, kLiveView, range, max_interval_count,
-      lifetime_.guard([this, read = std::move(read)](Result<AllocatedBlocks> result) mutable {
-        if (result) {
+  const bool is_allocation = read.request.kind == ReadKind::kAllocation;
+  // A lost block counts as written. A flatten would skip it, although it may be the parent's.
+  const bool must_be_exact =
+      !is_allocation && versions.begin == kVersionRange.begin && read.view_reply.has_parent != 0;
+  auto handle_result = lifetime_.guard(
+      [this, must_be_exact, read = std::move(read)](Result<AllocatedBlocks> result) mutable {
+        if (!result) {
+          read.status = ReplyStatus::kRetryLater;
+        } else if (must_be_exact && !log_.get_damaged_blocks().intersect(result->blocks).empty()) {
+          read.status = ReplyStatus::kDamaged;
+        } else {
           read.block_count = result->next_block - read.request.first_block;
           read.payload.data =
               Buffer::copy_from(std::as_bytes(std::span(result->blocks.get_intervals())));
-        } else {
-          read.status = ReplyStatus::kRetryLater;
         }
         handle_fetched(std::move(read));
-      }));
+      });
+  if (is_allocation) {
+    context_.store.find_allocated(position_.volume, versions.end - 1, range, max_interval_count,
+                                  std::move(handle_result));
+  } else {
+    context_.store.find_changes(position_.volume, versions, range, max_interval_count,
+                                std::move(handle_result));
+  }
 }
 
 void Reader::handle_fetched(Read read) {
+  // The snapshot may be gone, or the view may have lost its parent.
+  if (read.view && read.status != ReplyStatus::kRetryLater &&
+      read.table_index != log_.get_layout().index) {
+    count_probe("chain.read_repeated_for_layout");
+    start_fetch({read.gateway, read.request, read.view, read.previous_request_time});
+    return;
+  }
   // Damage to the block map may have been found while the data was fetched.
   if (!log_.is_full()) {
     read = read.make_refusal();
@@ -263,7 +335,8 @@ void Reader::answer(Client& client, const Read& read) {
   ++context_.metrics.read_count;
   context_.metrics.read_bytes += read.payload.data.size();
   send_read_reply(context_.transport, read.gateway, read.request, read.status, read.block_count,
-                  read.payload, read.contention);
+                  read.payload, read.contention,
+                  read.view && read.status == ReplyStatus::kOk ? &read.view_reply : nullptr);
 }
 
 }  // namespace catena

@@ -14,10 +14,11 @@ namespace catena {
 
 // Serves the reads of one full member during one epoch.
 //
-// A read first waits for the uncommitted records that it overlaps, since any of them may have been
-// acknowledged already. It is answered only if, after the data was fetched, this member holds a
-// lease for the read's client from every other member. That proves that no later epoch had been
-// activated, or that the client has confirmed a revocation and discards the answer.
+// A read first waits for the uncommitted records that it overlaps, and for those of the snapshot
+// table, since any of them may have been acknowledged already. It is answered only if, after the
+// data was fetched, this member holds a lease for the read's client from every other member. That
+// proves that no later epoch had been activated, or that the client has confirmed a revocation and
+// discards the answer.
 //
 // The leases must have been requested after the read arrived. The epoch was then active during the
 // read even if a clock has stopped, as in a paused virtual host. A client has one round of requests
@@ -28,7 +29,7 @@ class Reader {
          Replicator& replicator, BlockRepairer& repairer);
 
   // Ignores a copy of a request that is still unanswered.
-  void handle_request(NodeId gateway, const ReadRequest& request);
+  void handle_request(NodeId gateway, const ReadRequest& request, std::optional<ReadView> view);
   void handle_lease_grant(NodeId sender, const Lease& lease);
   // Repeats the requests that are in flight.
   void repeat_lease_requests();
@@ -43,14 +44,17 @@ class Reader {
   struct Read {
     NodeId gateway = NodeId::kNone;
     ReadRequest request;
+    std::optional<ReadView> view;
     TimePoint previous_request_time;  // `last_request_time_` at the read's arrival.
     ReplyStatus status = ReplyStatus::kOk;
     std::uint64_t block_count = 0;
     BlockData payload;
     Contention contention = Contention::kNone;
+    LogIndex table_index = 0;  // When the fetch began.
+    ViewReply view_reply;
 
     [[nodiscard]] Read make_refusal() const {
-      return {gateway, request, previous_request_time, ReplyStatus::kRetryLater};
+      return {gateway, request, view, previous_request_time, ReplyStatus::kRetryLater};
     }
   };
 
@@ -78,8 +82,9 @@ class Reader {
   void update_client(ClientIterator entry);
   void send_lease_requests(const ClientKey& key, Client& client);
   void start_fetch(Read read);
-  void fetch_data(Read read);
-  void fetch_allocation(Read read);
+  void fetch_data(Read read, LogIndex view_index);
+  // `versions` end with the view.
+  void fetch_intervals(Read read, Interval versions);
   void handle_fetched(Read read);
   void answer(Client& client, const Read& read);
 

@@ -4,6 +4,12 @@ namespace catena {
 
 RecordTag make_tag(const WriteRequest& request) {
   const bool is_zero = request.operation == Operation::kZero;
+  if (request.operation == Operation::kFill) {
+    return {.session_token = request.session_token,
+            .request_number = request.request_number,
+            .gateway = request.gateway,
+            .kind = RecordKind::kFill};
+  }
   const RecordKind session_kind = is_zero ? RecordKind::kSessionZero : RecordKind::kSessionWrite;
   const RecordKind owner_kind = is_zero ? RecordKind::kZero : RecordKind::kWrite;
   return {.session_token = request.session_token,
@@ -34,7 +40,9 @@ std::optional<Record> take_record(Buffer& body) {
   if (header->block_count > kMaxTransferBlockCount) {
     return std::nullopt;
   }
-  auto blocks = BlockData::take_verified(body, header->block_count * kBlockSize);
+  // A record without a range may carry one block.
+  auto blocks =
+      BlockData::take_verified(body, std::max<std::uint64_t>(header->block_count, 1) * kBlockSize);
   if (!blocks) {
     return std::nullopt;
   }

@@ -22,7 +22,7 @@ enum class RecordKind : std::uint32_t {
   // The owner's writes, with a RecordTag.
   kWrite = 6,
   kZero = 7,
-  // The rest has an OwnerTag and no blocks. See OwnerTable.
+  // The following have an OwnerTag and no blocks. See OwnerTable.
   kEndSessions = 8,
   kBarrier = 9,  // Has no effect. Its commit proves that the head is current.
   kOpenClient = 10,
@@ -30,6 +30,8 @@ enum class RecordKind : std::uint32_t {
   kRelease = 12,
   kVoidWrites = 13,  // The owner must acquire the volume again.
   kAttach = 14,
+  kFill = 15,            // Blocks of a clone's parent, with a RecordTag. See Operation::kFill.
+  kSnapshotChange = 16,  // See chain/snapshot_record.h.
 };
 
 // The request that produced a record, as stored in Record::tag.

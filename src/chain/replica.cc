@@ -171,9 +171,16 @@ void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completio
   }
   log_fetcher_ = std::make_unique<LogFetcher>(
       context_, *log_, prepare,
-      [this, epoch, previous_epoch = prepare.previous_epoch(),
+      [this, epoch, previous_epoch = prepare.previous_epoch(), may_discard = prepare.may_discard(),
        completion = std::move(completion)](const Status& status) mutable {
         log_fetcher_.reset();
+        if (may_discard && has_error(status, ErrorCode::kCorruption)) {
+          count_probe("chain.replica_before_forgotten_revert_discarded");
+          spdlog::warn("volume={} is emptied: {}", volume_, status.error().message);
+          remove_log();
+          apply_prepare(*fetched_prepare_, std::move(completion));
+          return;
+        }
         if (status) {
           complete_prepare(epoch, previous_epoch);
         }
@@ -202,6 +209,9 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
   const proto::Volume& stored = log_->get_activation();
   const bool is_first = stored.epoch() != volume.epoch();
   if (is_first) {
+    if (volume.spec().has_parent()) {
+      log_->attach_parent();
+    }
     // Every member has stored these records, so every later epoch will contain them.
     log_->commit_through(log_->get_last_index());
     if (is_salvaged_server(volume, context_.self)) {
@@ -381,9 +391,9 @@ void Replica::commit_retained_records(const proto::RetainedReplica& retained) {
   }
 }
 
-void Replica::handle_damage(const IntervalSet& blocks) {
+void Replica::handle_damage(LogIndex version, const IntervalSet& blocks) {
   if (log_) {
-    record_damage(context_, *log_, blocks);
+    record_damage(context_, *log_, version, blocks);
   }
 }
 
@@ -438,6 +448,10 @@ proto::ReplicaStatus Replica::make_status() {
         status.mutable_damage()->add_asked_servers(std::to_underlying(server));
       }
     }
+    reported_table_index_ = log_->get_layout().index;
+    if (reported_table_index_ != 0) {
+      *status.mutable_snapshots() = summarize_snapshots(context_.store, *log_);
+    }
     status.set_record_revision(log_->get_activation().revision());
     log_->get_owner_table().fill_status(status);
     if (const proto::ChainDecision* decision = log_->find_decision()) {
@@ -449,7 +463,8 @@ proto::ReplicaStatus Replica::make_status() {
 
 bool Replica::has_unreported_usage() const {
   return context_.store.get_used_blocks(volume_) != reported_used_blocks_ ||
-         (log_ && log_->get_damaged_blocks() != reported_damaged_blocks_);
+         (log_ && (log_->get_damaged_blocks() != reported_damaged_blocks_ ||
+                   log_->get_layout().index != reported_table_index_));
 }
 
 bool Replica::is_obsolete(TimePoint now) const {

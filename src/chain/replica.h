@@ -38,7 +38,8 @@ class Replica {
   void handle_log_request(NodeId sender, const LogRequest& request);
   void handle_log_reply(NodeId sender, const LogReply& reply, Buffer body);
   void handle_lease_request(NodeId sender, Lease lease);
-  void handle_damage(const IntervalSet& blocks);
+  // `version` selects the layer.
+  void handle_damage(LogIndex version, const IntervalSet& blocks);
   // Takes the verdict on the disk, which says nothing about an epoch that this process has served.
   void lower_freshness(proto::Freshness verdict);
   void handle_readable_blocks() {
@@ -65,7 +66,7 @@ class Replica {
   [[nodiscard]] const ReplicaLog* find_log() const { return log_ ? &*log_ : nullptr; }
   // The caller sends the status to the config leader.
   [[nodiscard]] proto::ReplicaStatus make_status();
-  // Returns whether the used space or the damaged blocks differ from those in the last status.
+  // Returns whether the used space, the snapshots or the damage differ from the last status.
   [[nodiscard]] bool has_unreported_usage() const;
   // Returns whether the object can be dropped: it stores nothing and had no recent command.
   [[nodiscard]] bool is_obsolete(TimePoint now) const;
@@ -110,6 +111,7 @@ class Replica {
   Epoch deleted_epoch_ = 0;
   Epoch first_prepared_epoch_ = 0;
   std::uint64_t reported_used_blocks_ = 0;
+  LogIndex reported_table_index_ = 0;
   IntervalSet reported_damaged_blocks_;
   TimePoint last_command_time_;
   GrantedLeases leases_;

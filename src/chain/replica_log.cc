@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "chain/snapshot_record.h"
 #include "wire/codec.h"
 #include "wire/repeated_field.h"
 #include "wire/replica_limits.h"
@@ -54,19 +55,27 @@ ReplicaLog::ReplicaLog(Store& store, VolumeId volume) : ReplicaLog(store, volume
 std::optional<ReplicaLog> ReplicaLog::load(Store& store, RecoveredReplica recovered) {
   proto::ReplicaMetadata metadata;
   auto table = OwnerTable::decode(to_bytes(recovered.commit_state));
-  if (!table || !metadata.ParseFromString(recovered.metadata)) {
+  auto snapshot_table = SnapshotTable::decode(recovered.table);
+  if (!table || !snapshot_table || !metadata.ParseFromString(recovered.metadata)) {
     return std::nullopt;
   }
   ReplicaLog log(store, recovered.volume, std::move(metadata));
-  store.set_damaged_block_count(log.volume_, log.damaged_blocks_.count_values());
+  log.snapshot_table_ = std::move(*snapshot_table);
+  log.layout_ = std::move(recovered.layout);
+  for (const LogIndex view_index : log.layout_.list_views()) {
+    log.layer_damage_.add_blocks(log.layout_, view_index, log.damaged_blocks_);
+  }
+  store.set_damaged_block_count(log.volume_, log.layer_damage_.count_blocks());
   log.commit_index_ = recovered.commit_index;
   log.owner_table_ = std::move(*table);
   // A crash inside skip_to can leave a gap that the commit index never reached.
   log.gaps_ = log.gaps_.intersect({{1, log.commit_index_ + 1}});
+  log.gaps_.remove_all(log.layout_.discarded_versions);
   for (Record& record : recovered.uncommitted_records) {
     log.uncommitted_blocks_ += record.blocks.get_block_count();
     log.records_.push_back(std::move(record));
   }
+  log.find_last_table_record();
   log.unverified_indexes_ = std::move(recovered.unverified_indexes);
   if (recovered.dropped_last_index != 0) {
     spdlog::warn("volume={} has a damaged record at index={}; its log had last_index={}",
@@ -91,6 +100,9 @@ void ReplicaLog::append(Record record) {
   CATENA_CHECK(record.index == get_last_index() + 1, "volume={} index={} last_index={}", volume_,
                record.index, get_last_index());
   store_->append(volume_, record);
+  if (is_snapshot_record(record)) {
+    last_table_record_index_ = record.index;
+  }
   uncommitted_blocks_ += record.blocks.get_block_count();
   records_.push_back(std::move(record));
 }
@@ -101,18 +113,42 @@ void ReplicaLog::commit_through(LogIndex index) {
   if (index <= commit_index_) {
     return;
   }
-  IntervalSet replaced_blocks;
-  for (; commit_index_ < index; ++commit_index_) {
-    if (const Interval range = records_.front().get_range(); damaged_blocks_.overlaps(range)) {
-      replaced_blocks.add(range);
+  while (commit_index_ < index) {
+    IntervalSet replaced_blocks;
+    for (; commit_index_ < index && !is_snapshot_record(records_.front()); ++commit_index_) {
+      if (const Interval range = records_.front().get_range(); damaged_blocks_.overlaps(range)) {
+        replaced_blocks.add(range);
+      }
+      owner_table_.apply(records_.front());
+      uncommitted_blocks_ -= records_.front().blocks.get_block_count();
+      records_.pop_front();
     }
-    owner_table_.apply(records_.front());
-    uncommitted_blocks_ -= records_.front().blocks.get_block_count();
-    records_.pop_front();
+    store_commit_index();
+    if (!replaced_blocks.empty()) {
+      remove_damaged_blocks(kLiveView, replaced_blocks);
+    }
+    if (commit_index_ < index) {
+      commit_snapshot_record();
+    }
   }
-  store_commit_index();
-  if (!replaced_blocks.empty()) {
-    remove_damaged_blocks(replaced_blocks);
+}
+
+void ReplicaLog::commit_snapshot_record() {
+  const proto::SnapshotChange change = parse_snapshot_record(records_.front());
+  uncommitted_blocks_ -= records_.front().blocks.get_block_count();
+  records_.pop_front();
+  ++commit_index_;
+  if (snapshot_table_.apply_change(commit_index_, change)) {
+    store_snapshot_table();
+  } else {
+    store_commit_index();
+  }
+}
+
+void ReplicaLog::attach_parent() {
+  if (commit_index_ == 0 && !layout_.has_parent) {
+    snapshot_table_ = SnapshotTable(true);
+    store_snapshot_table();
   }
 }
 
@@ -126,6 +162,7 @@ void ReplicaLog::discard_uncommitted(LogIndex first_index) {
     uncommitted_blocks_ -= records_.back().blocks.get_block_count();
   }
   unverified_indexes_.remove({first_index, kVersionRange.end});
+  find_last_table_record();
 }
 
 ReplicaLog::RecordDigests ReplicaLog::list_unverified_records() const {
@@ -159,7 +196,7 @@ void ReplicaLog::discard_damaged_records() {
   }
 }
 
-void ReplicaLog::skip_to(LogIndex index, const OwnerTable& table) {
+void ReplicaLog::skip_to(LogIndex index, const OwnerTable& table, SnapshotTable snapshot_table) {
   count_probe(is_full() ? "chain.gap_created" : "chain.second_gap_created");
   commit_through(get_last_index());
   const std::uint64_t missed_blocks =
@@ -169,7 +206,13 @@ void ReplicaLog::skip_to(LogIndex index, const OwnerTable& table) {
   store_metadata();
   commit_index_ = index;
   owner_table_ = table;
-  store_commit_index();
+  snapshot_table_ = std::move(snapshot_table);
+  if (snapshot_table_.make_layout() == layout_) {
+    store_commit_index();
+  } else {
+    count_probe("chain.snapshot_table_installed");
+    store_snapshot_table();
+  }
 }
 
 void ReplicaLog::set_prepared_epoch(Epoch epoch, Epoch previous_epoch) {
@@ -236,7 +279,9 @@ IntervalSet ReplicaLog::get_coverage() const {
 }
 
 BackfillCursor ReplicaLog::get_cursor() const {
-  return {decode_intervals(metadata_.cursor_versions()), metadata_.cursor_block()};
+  IntervalSet versions = decode_intervals(metadata_.cursor_versions());
+  versions.remove_all(layout_.discarded_versions);
+  return {std::move(versions), metadata_.cursor_block()};
 }
 
 void ReplicaLog::advance_cursor(BackfillCursor cursor, std::uint64_t copied_bytes) {
@@ -253,8 +298,12 @@ void ReplicaLog::advance_cursor(BackfillCursor cursor, std::uint64_t copied_byte
   store_metadata();
 }
 
-bool ReplicaLog::add_damaged_blocks(const IntervalSet& blocks) {
-  if (std::ranges::all_of(blocks.get_intervals(), [this](Interval interval) {
+bool ReplicaLog::add_damaged_blocks(LogIndex version, const IntervalSet& blocks) {
+  if (blocks.empty()) {
+    return false;
+  }
+  if (!layer_damage_.add_blocks(layout_, version, blocks) &&
+      std::ranges::all_of(blocks.get_intervals(), [this](Interval interval) {
         return observed_damaged_blocks_.contains_interval(interval);
       })) {
     return false;
@@ -273,10 +322,11 @@ void ReplicaLog::clear_repair_sources() {
   repair_sources_.clear();
 }
 
-void ReplicaLog::remove_damaged_blocks(const IntervalSet& blocks) {
+void ReplicaLog::remove_damaged_blocks(LogIndex version, const IntervalSet& blocks) {
   if (!damaged_blocks_.intersect(blocks).empty()) {
-    damaged_blocks_.remove_all(blocks);
-    observed_damaged_blocks_.remove_all(blocks);
+    const IntervalSet intact_blocks = layer_damage_.remove_blocks(layout_, version, blocks);
+    damaged_blocks_.remove_all(intact_blocks);
+    observed_damaged_blocks_.remove_all(intact_blocks);
     store_metadata();
   }
 }
@@ -284,8 +334,39 @@ void ReplicaLog::remove_damaged_blocks(const IntervalSet& blocks) {
 void ReplicaLog::remove_unobserved_damage() {
   if (damaged_blocks_ != observed_damaged_blocks_) {
     damaged_blocks_ = observed_damaged_blocks_;
+    layer_damage_.keep_blocks(damaged_blocks_);
     store_metadata();
   }
+}
+
+void ReplicaLog::store_snapshot_table() {
+  const LayerLayout previous = std::exchange(layout_, snapshot_table_.make_layout());
+  OwnerTable::Encoding encoding;
+  store_->commit_layout(volume_, commit_index_, owner_table_.encode(encoding), layout_,
+                        snapshot_table_.encode());
+  // The scrub has not read the layer that has merged into its current one.
+  if (layout_.get_layer_bounds(scrub_cursor_.version).end >
+      previous.get_layer_bounds(scrub_cursor_.version).end) {
+    scrub_cursor_.next_block = 0;
+  }
+  if (is_full() && damaged_blocks_.empty()) {
+    return;
+  }
+  const IntervalSet discarded_blocks = layer_damage_.apply_layout(layout_);
+  damaged_blocks_.remove_all(discarded_blocks);
+  observed_damaged_blocks_.remove_all(discarded_blocks);
+  // After a merge, a newer block may hide a damaged one.
+  if (!std::ranges::includes(layout_.snapshot_indexes, previous.snapshot_indexes)) {
+    clear_repair_sources();
+  }
+  gaps_.remove_all(layout_.discarded_versions);
+  advance_cursor(get_cursor(), 0);
+}
+
+void ReplicaLog::find_last_table_record() {
+  const auto records = std::views::reverse(records_);
+  const auto record = std::ranges::find_if(records, is_snapshot_record);
+  last_table_record_index_ = record == records.end() ? LogIndex{0} : record->index;
 }
 
 void ReplicaLog::store_commit_index() {
@@ -301,7 +382,8 @@ void ReplicaLog::store_metadata() {
   join_closest_intervals(damaged_blocks_, kMaxDamagedIntervalCount);
   *metadata_.mutable_damaged_blocks() = encode_intervals(damaged_blocks_);
   store_->set_metadata(volume_, metadata_.SerializeAsString());
-  store_->set_damaged_block_count(volume_, damaged_blocks_.count_values());
+  store_->set_damaged_block_count(
+      volume_, std::max(damaged_blocks_.count_values(), layer_damage_.count_blocks()));
   if (is_full()) {
     store_->mark_complete(volume_);
   }

@@ -4,8 +4,11 @@
 #include <map>
 #include <optional>
 
+#include "chain/layer_damage.h"
 #include "chain/metadata.pb.h"
 #include "chain/owner_table.h"
+#include "chain/range_map.h"
+#include "chain/snapshot_table.h"
 #include "store/store.h"
 #include "wire/rollback.h"
 #include "wire/server.pb.h"
@@ -18,12 +21,20 @@ struct BackfillCursor {
   std::uint64_t next_block = 0;
 };
 
+// A position in a pass over all layers, oldest first.
+struct LayerCursor {
+  LogIndex version = kVersionRange.begin;  // Of the layer.
+  std::uint64_t next_block = 0;
+
+  bool operator==(const LayerCursor&) const = default;
+};
+
 // The durable state of one replica, mirrored in memory. Each mutation is passed to the store at
 // once, and is durable after the next Store::sync.
 //
 // The replica covers a committed index if it holds each block of that record that no later
-// committed record has overwritten, or knows that it has lost that block. It covers 1..commit_index
-// except for its gaps.
+// committed record of the same layer has overwritten, or knows that it has lost that block, or if a
+// revert has discarded the record. It covers 1..commit_index except for its gaps.
 class ReplicaLog {
  public:
   using RecordDigests = google::protobuf::Map<std::uint64_t, std::uint32_t>;
@@ -43,8 +54,27 @@ class ReplicaLog {
   [[nodiscard]] std::uint64_t get_uncommitted_blocks() const { return uncommitted_blocks_; }
   // Returns the last uncommitted record that overlaps `range`, or null.
   [[nodiscard]] const Record* find_last_overlap(Interval range) const;
+  // Returns the index of the last uncommitted record that may change what a read of `range` returns
+  // in any view, or 0.
+  [[nodiscard]] LogIndex find_last_dependency(Interval range) const {
+    const Record* overlap = find_last_overlap(range);
+    return std::max(overlap == nullptr ? LogIndex{0} : overlap->index, get_pending_table_index());
+  }
   // Returns the table as of the commit index.
   [[nodiscard]] const OwnerTable& get_owner_table() const { return owner_table_; }
+  // The same for the following three.
+  [[nodiscard]] const SnapshotTable& get_snapshot_table() const { return snapshot_table_; }
+  [[nodiscard]] const LayerLayout& get_layout() const { return layout_; }
+  // kLiveView selects the open layer.
+  [[nodiscard]] Layer get_layer(LogIndex version) const {
+    return {layout_.get_layer_versions(version), layout_.index};
+  }
+  // Returns the index of the last uncommitted record that changes the snapshot table, or 0.
+  [[nodiscard]] LogIndex get_pending_table_index() const {
+    return last_table_record_index_ > commit_index_ ? last_table_record_index_ : LogIndex{0};
+  }
+  // Makes the replica one of a clone. Does nothing once a record is committed.
+  void attach_parent();
 
   void append(Record record);
   // Does nothing if `index` is already committed. Requires index <= get_last_index().
@@ -59,8 +89,9 @@ class ReplicaLog {
   void discard_unverified_records(const proto::Prepare& prepare, bool is_source);
   // See ReplicaStatus.
   [[nodiscard]] LogIndex get_dropped_last_index() const { return metadata_.dropped_last_index(); }
-  // Commits every record, then leaves a gap through `index`, at which the owner table is `table`.
-  void skip_to(LogIndex index, const OwnerTable& table);
+  // Commits every record, then leaves a gap through `index`, at which the tables are as given.
+  // Requires that validate_layout_change accepts the layout of `snapshot_table`.
+  void skip_to(LogIndex index, const OwnerTable& table, SnapshotTable snapshot_table);
 
   [[nodiscard]] Epoch get_prepared_epoch() const { return metadata_.prepared_epoch(); }
   [[nodiscard]] Epoch get_previous_epoch() const { return metadata_.previous_epoch(); }
@@ -84,6 +115,11 @@ class ReplicaLog {
   [[nodiscard]] bool is_map_full() const {
     return (!is_full() || !damaged_blocks_.empty()) && !store_->has_map_space(volume_);
   }
+  // Tombstones that hide a snapshot or a parent cannot be merged, so they too can fill the map.
+  [[nodiscard]] bool refuses_trims() const {
+    return (!layout_.snapshot_indexes.empty() || layout_.has_parent) &&
+           !store_->has_map_space(volume_);
+  }
   [[nodiscard]] bool is_full() const { return gaps_.empty(); }
   [[nodiscard]] const IntervalSet& get_gaps() const { return gaps_; }
   [[nodiscard]] IntervalSet get_coverage() const;
@@ -93,23 +129,27 @@ class ReplicaLog {
   // largest volume removes its versions from the gaps, and is cleared.
   void advance_cursor(BackfillCursor cursor, std::uint64_t copied_bytes);
 
-  // The block at which an interrupted scrub resumes, or 0. Not durable.
-  [[nodiscard]] std::uint64_t get_scrub_cursor() const { return scrub_cursor_; }
-  void set_scrub_cursor(std::uint64_t block) { scrub_cursor_ = block; }
+  // Where an interrupted scrub resumes. Not durable.
+  [[nodiscard]] LayerCursor get_scrub_cursor() const { return scrub_cursor_; }
+  void set_scrub_cursor(LayerCursor cursor) { scrub_cursor_ = cursor; }
   // The grant under which that scrub began.
   [[nodiscard]] std::uint64_t get_scrub_grant_id() const { return scrub_grant_id_; }
   void set_scrub_grant_id(std::uint64_t id) { scrub_grant_id_ = id; }
 
-  // Returns the blocks that are known to be unreadable here. Beyond a limit on the number of
-  // intervals, it also includes the blocks between the closest ones.
+  // Returns the blocks that are known to be unreadable in some layer. Beyond a limit on the
+  // number of intervals, it also includes the blocks between the closest ones.
   [[nodiscard]] const IntervalSet& get_damaged_blocks() const { return damaged_blocks_; }
   // Returns whether this process has found `block` itself damaged.
   [[nodiscard]] bool is_damage_observed(std::uint64_t block) const {
     return observed_damaged_blocks_.contains(block);
   }
+  // In the following three, `version` selects a layer.
+  [[nodiscard]] bool may_have_damage(LogIndex version) const {
+    return layer_damage_.has_blocks(layout_, version);
+  }
   // Returns whether any block is newly observed, which increments the damage sequence.
-  bool add_damaged_blocks(const IntervalSet& blocks);
-  void remove_damaged_blocks(const IntervalSet& blocks);
+  bool add_damaged_blocks(LogIndex version, const IntervalSet& blocks);
+  void remove_damaged_blocks(LogIndex version, const IntervalSet& blocks);
   // Call once all damaged blocks were read. Each interval then begins with a block that is damaged.
   void remove_unobserved_damage();
   [[nodiscard]] std::uint64_t get_damage_sequence() const { return damage_sequence_; }
@@ -125,6 +165,10 @@ class ReplicaLog {
  private:
   ReplicaLog(Store& store, VolumeId volume, proto::ReplicaMetadata metadata);
 
+  void commit_snapshot_record();
+  // Stores `snapshot_table_` with the commit index, and adapts the other state to its layout.
+  void store_snapshot_table();
+  void find_last_table_record();
   void store_commit_index();
   void store_metadata();
 
@@ -132,14 +176,18 @@ class ReplicaLog {
   VolumeId volume_;
   proto::ReplicaMetadata metadata_;
   IntervalSet gaps_;
-  std::uint64_t scrub_cursor_ = 0;
+  LayerCursor scrub_cursor_;
   std::uint64_t scrub_grant_id_ = 0;
   IntervalSet damaged_blocks_;
   IntervalSet observed_damaged_blocks_;  // Without the joined ones. Not durable.
+  LayerDamage layer_damage_;  // Not durable: after a restart, each layer may have all damage.
   std::uint64_t damage_sequence_ = 0;
   std::map<NodeId, bool> repair_sources_;
   LogIndex commit_index_ = 0;
   OwnerTable owner_table_;
+  SnapshotTable snapshot_table_;
+  LayerLayout layout_;
+  LogIndex last_table_record_index_ = 0;
   std::deque<Record> records_;
   std::uint64_t uncommitted_blocks_ = 0;
   IntervalSet unverified_indexes_;

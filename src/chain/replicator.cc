@@ -403,6 +403,7 @@ void Replicator::send_commit(bool is_urgent) {
                 .credit_round = credit_round_,
                 .probe_number = probe_number_,
                 .may_allocate = static_cast<std::uint8_t>(may_allocate()),
+                .refuses_trims = static_cast<std::uint8_t>(refuses_trims()),
                 .is_urgent = static_cast<std::uint8_t>(is_urgent),
                 .is_space_expected = static_cast<std::uint8_t>(is_space_expected())};
   if (successor_state_) {

@@ -76,6 +76,10 @@ class Replicator {
   void release_credit();
   // Returns whether every member had free capacity when it last answered.
   [[nodiscard]] bool may_allocate() const;
+  // The same for whether any member had no space for another trim; see ReplicaLog::refuses_trims.
+  [[nodiscard]] bool refuses_trims() const {
+    return log_.refuses_trims() || (successor_state_ && successor_state_->refuses_trims != 0);
+  }
   // Returns whether a member is full, and recovery will free space on each such member.
   [[nodiscard]] bool is_space_expected() const;
   // Returns a number for is_space_known, which tells when may_allocate is newer than this call.

@@ -107,7 +107,7 @@ void send_owner_query(Transport& transport, const proto::OwnerQuery& query) {
 
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count, const BlockData& payload,
-                     Contention contention) {
+                     Contention contention, const ViewReply* view_reply) {
   const ReadReply reply{.volume = request.volume,
                         .epoch = request.epoch,
                         .request_id = request.request_id,
@@ -115,7 +115,13 @@ void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& re
                         .status = status,
                         .retry_after_ms = get_retry_after_ms(status),
                         .contention = contention};
-  transport.send(gateway, Lane::kData, MessageType::kReadReply, get_object_bytes(reply),
+  struct Header {
+    ReadReply reply;
+    ViewReply view_reply;
+  };
+  const Header header{reply, view_reply == nullptr ? ViewReply() : *view_reply};
+  transport.send(gateway, Lane::kData, MessageType::kReadReply,
+                 view_reply == nullptr ? get_object_bytes(reply) : get_object_bytes(header),
                  payload.checksums, payload.data);
 }
 

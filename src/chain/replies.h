@@ -34,7 +34,8 @@ void send_owner_query(Transport& transport, const proto::OwnerQuery& query);
 // `block_count` is the number of blocks that `payload` describes.
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count = 0,
-                     const BlockData& payload = {}, Contention contention = Contention::kNone);
+                     const BlockData& payload = {}, Contention contention = Contention::kNone,
+                     const ViewReply* view_reply = nullptr);
 
 // Returns the status for an error of BlockRepairer.
 inline ReplyStatus get_failed_read_status(const Error& error) {

@@ -22,14 +22,25 @@ void Scrub::run() {
 
 void Scrub::select_remaining_blocks() {
   if (get_grant().kind() == proto::Grant::REPAIR) {
-    remaining_blocks_ = get_log().get_damaged_blocks();
+    select_layer({});
     return;
   }
-  remaining_blocks_ = {{get_log().get_scrub_cursor(), kMaxVolumeBlockCount}};
-  if (get_log().get_scrub_cursor() == 0) {
+  select_layer(get_log().get_scrub_cursor());
+  if (get_log().get_scrub_cursor() == LayerCursor()) {
     get_log().set_scrub_grant_id(get_grant().id());
     get_context().store.scrub_metadata(get_log().get_volume());
     get_log().clear_repair_sources();
+  }
+}
+
+void Scrub::select_layer(LayerCursor cursor) {
+  layer_ = get_log().get_layer(cursor.version);
+  if (get_grant().kind() == proto::Grant::SCRUB) {
+    remaining_blocks_ = {{cursor.next_block, kMaxVolumeBlockCount}};
+  } else if (layer_.is_open() || get_log().may_have_damage(cursor.version)) {
+    remaining_blocks_ = get_log().get_damaged_blocks();
+  } else {
+    remaining_blocks_ = {};
   }
 }
 
@@ -41,9 +52,18 @@ void Scrub::handle_reserve_reached() {
 }
 
 void Scrub::compare_next_range() {
+  if (layer_.layout_index != get_log().get_layout().index) {
+    restart();
+    return;
+  }
+  while (remaining_blocks_.empty() && !layer_.is_open()) {
+    select_layer({layer_.get_end_version(), 0});
+  }
   if (get_grant().kind() == proto::Grant::SCRUB) {
-    get_log().set_scrub_cursor(
-        remaining_blocks_.empty() ? 0 : remaining_blocks_.get_intervals().front().begin);
+    get_log().set_scrub_cursor(remaining_blocks_.empty()
+                                   ? LayerCursor()
+                                   : LayerCursor{layer_.get_first_version(),
+                                                 remaining_blocks_.get_intervals().front().begin});
     // A new leader does not resume the scrubs of its predecessor, so its grant is for the next one.
     const std::uint64_t min_grant_id = std::max(
         get_grant().id() >> kGrantTermShift << kGrantTermShift, get_grant().min_scrub_grant_id());
@@ -65,7 +85,10 @@ void Scrub::compare_next_range() {
     return;
   }
   const Interval requested = remaining_blocks_.get_intervals().front();
-  fetch({.range = requested, .versions = comparable_versions_, .include_data = false},
+  fetch({.range = requested,
+         .versions = comparable_versions_,
+         .layer = layer_,
+         .include_data = false},
         [this, requested](FetchedBlocks fetched) {
           range_ = {requested.begin, fetched.next_block};
           remaining_blocks_.remove(range_);
@@ -83,6 +106,10 @@ void Scrub::compare_next_range() {
 // Reads the blocks in `range_`, and updates the replica's damaged blocks with the result.
 void Scrub::verify_blocks(std::move_only_function<void(const RangeMap&)> callback) {
   auto handle_map = [this, callback = std::move(callback)](const Result<RangeMap>& map) mutable {
+    if (layer_.layout_index != get_log().get_layout().index) {
+      restart();
+      return;
+    }
     if (!map) {
       end(proto::GrantReport::FAILED);
       return;
@@ -90,12 +117,12 @@ void Scrub::verify_blocks(std::move_only_function<void(const RangeMap&)> callbac
     const IntervalSet damaged_blocks = select_blocks(map->extents, ExtentKind::kLost);
     IntervalSet intact_blocks{range_};
     intact_blocks.remove_all(damaged_blocks);
-    get_log().remove_damaged_blocks(intact_blocks);
-    record_damage(get_context(), get_log(), damaged_blocks);
+    get_log().remove_damaged_blocks(layer_.get_first_version(), intact_blocks);
+    record_damage(get_context(), get_log(), layer_.get_first_version(), damaged_blocks);
     callback(*map);
   };
   load_range_map(get_context().store, get_log().get_volume(), range_,
-                 get_lifetime().guard(std::move(handle_map)), true);
+                 get_lifetime().guard(std::move(handle_map)), true, layer_);
 }
 
 void Scrub::add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map) {
@@ -131,7 +158,7 @@ void Scrub::repair_next_range() {
 // A lost entry needs the interval of the source's coverage that has its version. If they do not all
 // fit into one reply, the range is fetched again for the rest.
 void Scrub::repair_range(Interval range, LogIndex first_covered_version) {
-  BlockQuery query = make_repair_query(get_log(), range);
+  BlockQuery query = make_repair_query(get_log(), layer_, range);
   query.first_covered_version = first_covered_version;
   fetch(std::move(query), [this, first_block = range.begin](FetchedBlocks fetched) {
     BlockBatch batch = make_repair_batch(first_block, fetched, get_log().get_commit_index());
@@ -171,7 +198,7 @@ void Scrub::verify_repairs() {
 
 // The install may have lowered a lost entry to a version that an earlier source covers.
 void Scrub::handle_end() {
-  if (has_unverified_repair_) {
+  if (std::exchange(has_unverified_repair_, false)) {
     count_probe("chain.repair_interrupted");
     get_log().clear_repair_sources();
   }

@@ -9,17 +9,19 @@ namespace catena {
 // replaces what is damaged or outdated. The source paces the work as if it sent the blocks. Blocks
 // that the source cannot supply remain among the replica's damaged blocks, and the scrub continues.
 //
-// A later grant resumes an interrupted scrub. Under a REPAIR grant it visits only those damaged
-// blocks.
+// It visits the layers from the oldest on. A later grant resumes an interrupted scrub. Under a
+// REPAIR grant it visits only those damaged blocks.
 class Scrub final : public GrantedTask {
  public:
   using GrantedTask::GrantedTask;
 
  private:
   void run() override;
+  void handle_restart() override { handle_end(); }
   void handle_end() override;
   void handle_reserve_reached() override;
   void select_remaining_blocks();
+  void select_layer(LayerCursor cursor);
   void compare_next_range();
   void verify_blocks(std::move_only_function<void(const RangeMap&)> callback);
   void add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map);
@@ -28,7 +30,8 @@ class Scrub final : public GrantedTask {
   void verify_repairs();
   [[nodiscard]] bool is_source_behind(LogIndex source_commit_index) const;
 
-  IntervalSet remaining_blocks_;
+  Layer layer_;
+  IntervalSet remaining_blocks_;       // Of `layer_`.
   std::uint64_t damage_sequence_ = 0;  // The replica's, unless others changed it.
   IntervalSet comparable_versions_;    // What this replica covered before the source was asked.
   bool is_source_exhausted_ = true;    // Asking it again would not help.

@@ -23,19 +23,21 @@ bool has_valid_range(const WriteRequest& request) {
     return is_aligned;
   }
   return is_aligned ? request.length <= kMaxTransferBlockCount * kBlockSize
-                    : (request.offset % kBlockSize) + request.length <= kBlockSize;
+                    : request.operation == Operation::kWrite &&
+                          (request.offset % kBlockSize) + request.length <= kBlockSize;
 }
 
 // Returns the verified blocks of a well-formed request.
 std::optional<BlockData> validate_request(const WriteRequest& request, Buffer payload) {
   if (request.session_token == 0 ||
-      (request.operation != Operation::kWrite && request.operation != Operation::kZero) ||
+      (request.operation != Operation::kWrite && request.operation != Operation::kZero &&
+       (request.operation != Operation::kFill || request.is_version_2 != 0)) ||
       request.request_number <= request.watermark ||
       request.request_number - request.watermark > kRequestWindow || !has_valid_range(request)) {
     return std::nullopt;
   }
   return BlockData::take_verified(payload,
-                                  request.operation == Operation::kWrite ? request.length : 0);
+                                  request.operation == Operation::kZero ? 0 : request.length);
 }
 
 // Returns an empty Buffer if `record` zeroes the block.
@@ -74,12 +76,14 @@ Interval Sequencer::QueuedRequest::get_range() const {
 }
 
 Sequencer::Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
-                     BlockRepairer& repairer, OwnershipHandler& ownership)
+                     BlockRepairer& repairer, OwnershipHandler& ownership,
+                     SnapshotHandler& snapshots)
     : context_(context),
       log_(log),
       replicator_(replicator),
       repairer_(repairer),
-      ownership_(ownership) {}
+      ownership_(ownership),
+      snapshots_(snapshots) {}
 
 void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffer payload) {
   if (redirect_waiting_copy(sender, request)) {
@@ -124,8 +128,25 @@ bool Sequencer::redirect_waiting_copy(NodeId sender, const WriteRequest& request
 
 void Sequencer::admit_requests() {
   ownership_.admit_requests();  // An attachment precedes the writes of the owner that it releases.
+  if (snapshots_.has_queued_request()) {
+    admit_snapshot_request();
+  }
   while (!queue_.empty() && try_complete(queue_.front())) {
     pop_request();
+  }
+}
+
+void Sequencer::admit_snapshot_request() {
+  const auto operation = snapshots_.admit_request(has_queued_requests());
+  if (operation != proto::SnapshotChange::OPERATION_NOT_SET && has_queued_requests()) {
+    ++lookup_sequence_;
+    queue_.front().is_lookup_started = false;
+    queue_.front().is_overwrite.reset();
+    queue_.front().unwritten_blocks.reset();
+  }
+  // Their cached blocks are outdated. No client can own the volume before that commit.
+  if (operation == proto::SnapshotChange::kRevertId) {
+    replicator_.wait_for_commit(log_.get_last_index(), [this] { refuse_queued_requests(); });
   }
 }
 
@@ -149,7 +170,7 @@ void Sequencer::pop_request() {
   }
   queued_blocks_ -= queued.blocks.get_block_count();
   queue_.pop_front();
-  ++dequeued_count_;
+  ++lookup_sequence_;
   CATENA_CHECK(!queue_.empty() || (queued_blocks_ == 0 && cached_blocks_.empty()),
                "volume={} has an empty queue with queued_blocks={} and cached_block_count={}",
                log_.get_volume(), queued_blocks_, cached_blocks_.size());
@@ -160,6 +181,9 @@ bool Sequencer::try_complete(QueuedRequest& queued) {
     return false;
   }
   const WriteRequest& request = queued.request;
+  if (request.operation == Operation::kFill) {
+    return try_append_fill(queued);
+  }
   if (ownership_.get_table().has_applied(make_tag(request))) {
     answer_duplicate(queued);
   } else if (const ReplyStatus status = check_request(request); status != ReplyStatus::kOk) {
@@ -167,9 +191,75 @@ bool Sequencer::try_complete(QueuedRequest& queued) {
   } else if (request.operation == Operation::kWrite) {
     return try_append_write(queued);
   } else {
+    return try_append_trim(queued);
+  }
+  return true;
+}
+
+bool Sequencer::try_append_trim(const QueuedRequest& queued) {
+  const WriteRequest& request = queued.request;
+  if (!replicator_.refuses_trims()) {
     append({.first_block = request.offset / kBlockSize, .block_count = request.length / kBlockSize},
            request);
+    return true;
   }
+  if (!replicator_.is_space_known(queued.space_probe)) {
+    return false;
+  }
+  count_probe("chain.trim_refused");
+  reject(queued, ReplyStatus::kNoSpace);
+  return true;
+}
+
+// Appends one record for each run of unwritten blocks.
+bool Sequencer::try_append_fill(QueuedRequest& queued) {
+  if (!log_.is_full()) {
+    reject(queued, ReplyStatus::kRetryLater);
+    return true;
+  }
+  if (!queued.unwritten_blocks) {
+    start_fill_lookup(queued);
+    return false;
+  }
+  if (!*queued.unwritten_blocks) {
+    reject(queued, get_failed_read_status(queued.unwritten_blocks->error()));
+    return true;
+  }
+  for (IntervalSet& blocks = **queued.unwritten_blocks; !blocks.empty();) {
+    const Interval range = blocks.get_intervals().front();
+    const std::uint64_t block_count = range.end - range.begin;
+    if (!ownership_.try_end_sessions()) {
+      return false;
+    }
+    if (!replicator_.may_allocate()) {
+      return try_reject_for_space(queued);
+    }
+    if (!replicator_.has_credit(block_count)) {
+      replicator_.request_credit(block_count, queued_blocks_);
+      return false;
+    }
+    count_probe("chain.fill_appended");
+    const std::uint64_t index = range.begin - queued.get_range().begin;
+    append({.first_block = range.begin,
+            .block_count = block_count,
+            .blocks = {queued.blocks.checksums.slice(index * kChecksumSize,
+                                                     block_count * kChecksumSize),
+                       queued.blocks.data.slice(index * kBlockSize, block_count * kBlockSize)}},
+           queued.request);
+    blocks.remove(range);
+  }
+  reply_after_commit(log_.get_last_index(), queued, ReplyStatus::kOk);
+  return true;
+}
+
+bool Sequencer::try_reject_for_space(const QueuedRequest& queued) {
+  if (!replicator_.is_space_known(queued.space_probe)) {
+    return false;
+  }
+  // The write waits in its gateway, so that it delays no overwrite and no trim.
+  const bool is_space_expected = replicator_.is_space_expected();
+  count_probe(is_space_expected ? "chain.space_awaited" : "chain.no_space");
+  reject(queued, is_space_expected ? ReplyStatus::kRetryLater : ReplyStatus::kNoSpace);
   return true;
 }
 
@@ -182,12 +272,18 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
     return true;
   }
   if (queued.is_sub_block()) {
-    const auto& content = cached_blocks_.at(range.begin).content;
+    const CachedBlock& cached = cached_blocks_.at(range.begin);
+    const auto& content = cached.content;
     if (!content) {
       return false;
     }
     if (!*content) {
       reject(queued, get_failed_read_status(content->error()));
+      return true;
+    }
+    if (cached.is_unwritten && log_.get_snapshot_table().has_parent(kLiveView)) {
+      count_probe("chain.write_needs_parent");
+      reject(queued, ReplyStatus::kNeedsParent);
       return true;
     }
     blocks = merge_into_block(**content, queued.request, blocks.data);
@@ -198,14 +294,7 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
       return false;
     }
     if (!*queued.is_overwrite) {
-      if (!replicator_.is_space_known(queued.space_probe)) {
-        return false;
-      }
-      // The write waits in its gateway, so that it delays no overwrite and no trim.
-      const bool is_space_expected = replicator_.is_space_expected();
-      count_probe(is_space_expected ? "chain.space_awaited" : "chain.no_space");
-      reject(queued, is_space_expected ? ReplyStatus::kRetryLater : ReplyStatus::kNoSpace);
-      return true;
+      return try_reject_for_space(queued);
     }
   }
   if (!replicator_.has_credit(blocks.get_block_count())) {
@@ -295,13 +384,15 @@ void Sequencer::reply_after_commit(LogIndex index, const QueuedRequest& queued,
 void Sequencer::append(Record record, const WriteRequest& request) {
   const RecordTag tag = make_tag(request);
   const OwnerTable& table = ownership_.get_table();
-  CATENA_CHECK(table.check_writer(request) == ReplyStatus::kOk && !table.has_applied(tag),
+  CATENA_CHECK(tag.kind == RecordKind::kFill ||
+                   (table.check_writer(request) == ReplyStatus::kOk && !table.has_applied(tag)),
                "volume={} request_number={} acquire_index={} may not be appended", request.volume,
                request.request_number, request.acquire_index);
   set_tag(record, tag);
   for (auto entry = cached_blocks_.lower_bound(record.first_block);
        entry != cached_blocks_.end() && entry->first < record.get_range().end; ++entry) {
     entry->second.content = get_block_content(record, entry->first);
+    entry->second.is_unwritten = false;
   }
   ownership_.append(std::move(record));
 }
@@ -322,7 +413,7 @@ void Sequencer::acquire_block(std::uint64_t block) {
   }
   cached.load_number = ++load_count_;
   repairer_.read_repairing(
-      {block, block + 1},
+      kLiveView, {block, block + 1},
       lifetime_.guard([this, block, load_number = load_count_](const Result<ReadResult>& result) {
         // A record that was appended meanwhile has set a newer content.
         const auto entry = cached_blocks_.find(block);
@@ -332,6 +423,7 @@ void Sequencer::acquire_block(std::uint64_t block) {
         }
         if (result) {
           entry->second.content = result->blocks.data;
+          entry->second.is_unwritten = !result->unwritten_blocks.empty();
         } else {
           entry->second.content = std::unexpected(result.error());
         }
@@ -340,11 +432,31 @@ void Sequencer::acquire_block(std::uint64_t block) {
 }
 
 void Sequencer::start_overwrite_lookup(QueuedRequest& queued) {
-  if (const Record* overlap = log_.find_last_overlap(queued.get_range())) {
-    replicator_.await_commit(overlap->index);
+  if (const LogIndex index = log_.find_last_dependency(queued.get_range()); index != 0) {
+    replicator_.await_commit(index);
   } else if (!std::exchange(queued.is_lookup_started, true)) {
     count_probe("chain.overwrite_lookup");
-    look_up_allocation(queued.get_range(), dequeued_count_, true);
+    look_up_allocation(queued.get_range(), lookup_sequence_, true);
+  }
+}
+
+// A read, because it repairs lost blocks, which may never have been written.
+void Sequencer::start_fill_lookup(QueuedRequest& queued) {
+  if (const LogIndex index = log_.find_last_dependency(queued.get_range()); index != 0) {
+    replicator_.await_commit(index);
+  } else if (!std::exchange(queued.is_lookup_started, true)) {
+    repairer_.read_repairing(
+        kLiveView, queued.get_range(),
+        lifetime_.guard([this, sequence = lookup_sequence_](Result<ReadResult> result) {
+          if (sequence != lookup_sequence_) {
+            return;
+          }
+          const bool has_parent = log_.get_snapshot_table().has_parent(kLiveView);
+          queue_.front().unwritten_blocks = result.transform([&](ReadResult& read) {
+            return has_parent ? std::move(read.unwritten_blocks) : IntervalSet();
+          });
+          admit_requests();
+        }));
   }
 }
 
@@ -352,7 +464,7 @@ void Sequencer::start_overwrite_lookup(QueuedRequest& queued) {
 // counts as allocated, so that the guest can restore it.
 void Sequencer::look_up_allocation(Interval range, std::uint64_t sequence, bool should_repair) {
   auto handle_scan = [this, range, sequence, should_repair](const Result<RangeMap>& map) {
-    if (sequence != dequeued_count_) {
+    if (sequence != lookup_sequence_) {
       return;
     }
     IntervalSet new_blocks{range};
@@ -360,7 +472,7 @@ void Sequencer::look_up_allocation(Interval range, std::uint64_t sequence, bool 
       const IntervalSet lost_blocks = select_blocks(map->extents, ExtentKind::kLost);
       if (should_repair && !lost_blocks.empty()) {
         repairer_.read_repairing(
-            range, lifetime_.guard([this, range, sequence](const Result<ReadResult>&) {
+            kLiveView, range, lifetime_.guard([this, range, sequence](const Result<ReadResult>&) {
               look_up_allocation(range, sequence, false);
             }));
         return;
@@ -371,7 +483,8 @@ void Sequencer::look_up_allocation(Interval range, std::uint64_t sequence, bool 
     queue_.front().is_overwrite = new_blocks.empty();
     admit_requests();
   };
-  load_range_map(context_.store, log_.get_volume(), range, lifetime_.guard(handle_scan));
+  load_range_map(context_.store, log_.get_volume(), range, lifetime_.guard(handle_scan), false,
+                 log_.get_layer(kLiveView));
 }
 
 }  // namespace catena

@@ -8,6 +8,7 @@
 #include "chain/block_repairer.h"
 #include "chain/ownership_handler.h"
 #include "chain/replicator.h"
+#include "chain/snapshot_handler.h"
 
 namespace catena {
 
@@ -17,7 +18,7 @@ namespace catena {
 class Sequencer {
  public:
   Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
-            BlockRepairer& repairer, OwnershipHandler& ownership);
+            BlockRepairer& repairer, OwnershipHandler& ownership, SnapshotHandler& snapshots);
 
   // `sender` is the gateway or the member that relayed the request. A copy of a request that still
   // waits here only changes the route of its reply.
@@ -42,6 +43,8 @@ class Sequencer {
     std::uint32_t space_probe = 0;
     bool is_lookup_started = false;
     std::optional<bool> is_overwrite;
+    std::optional<Result<IntervalSet>>
+        unwritten_blocks;  // Of a fill: those that it has yet to store.
 
     [[nodiscard]] bool is_sub_block() const;
     [[nodiscard]] Interval get_range() const;
@@ -58,17 +61,22 @@ class Sequencer {
     std::size_t reference_count = 0;
     std::uint64_t load_number = 0;
     std::optional<Result<Buffer>> content;  // An empty Buffer is a block of zeroes.
+    bool is_unwritten = false;
   };
 
   static RequestKey get_key(const WriteRequest& request);
   // Returns false unless an earlier copy of `request` waits.
   bool redirect_waiting_copy(NodeId sender, const WriteRequest& request);
   void pop_request();
+  void admit_snapshot_request();
 
   // Each returns false if the request has to wait.
   bool try_complete(QueuedRequest& queued);
   bool try_append_write(QueuedRequest& queued);
 
+  bool try_append_fill(QueuedRequest& queued);
+  bool try_append_trim(const QueuedRequest& queued);
+  bool try_reject_for_space(const QueuedRequest& queued);
   // Requires that `request` lacks credit, and that the members have been asked for it.
   [[nodiscard]] bool should_split(const WriteRequest& request) const;
   void answer_duplicate(const QueuedRequest& queued);
@@ -78,6 +86,7 @@ class Sequencer {
   void append(Record record, const WriteRequest& request);
   void acquire_block(std::uint64_t block);
   void start_overwrite_lookup(QueuedRequest& queued);
+  void start_fill_lookup(QueuedRequest& queued);
   void look_up_allocation(Interval range, std::uint64_t sequence, bool should_repair);
 
   ChainContext& context_;
@@ -85,12 +94,13 @@ class Sequencer {
   Replicator& replicator_;
   BlockRepairer& repairer_;
   OwnershipHandler& ownership_;
+  SnapshotHandler& snapshots_;
 
   std::deque<QueuedRequest> queue_;
   std::map<RequestKey, DeferredReply> deferred_replies_;
   std::uint64_t queued_blocks_ = 0;
-  std::uint64_t dequeued_count_ = 0;
-  bool is_credit_overdue_ = false;  // Until a write of several blocks is admitted again.
+  std::uint64_t lookup_sequence_ = 0;  // Rises when a lookup for the first request is outdated.
+  bool is_credit_overdue_ = false;     // Until a write of several blocks is admitted again.
   std::map<std::uint64_t, CachedBlock> cached_blocks_;
   std::uint64_t load_count_ = 0;
   // Recent final errors by request number and token. A delayed copy of a failed request must not

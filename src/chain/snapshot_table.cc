@@ -27,6 +27,7 @@ proto::Snapshot make_snapshot(const proto::Snapshot& request, LogIndex index, bo
   snapshot.set_name(request.name());
   snapshot.set_size_bytes(request.size_bytes());
   snapshot.set_creation_time_ns(request.creation_time_ns());
+  snapshot.set_request_id(request.request_id());
   snapshot.set_index(index);
   snapshot.set_has_parent(has_parent);
   return snapshot;
@@ -42,6 +43,7 @@ Result<SnapshotTable> SnapshotTable::decode(std::string_view bytes) {
   }
   SnapshotTable table(message.has_parent());
   table.table_.set_index(message.index());
+  table.table_.set_forgotten_revert_index(message.forgotten_revert_index());
   *table.table_.mutable_discarded_versions() =
       encode_intervals(decode_intervals(message.discarded_versions()));
   for (const proto::Snapshot& stored : message.snapshots()) {
@@ -130,7 +132,7 @@ Status SnapshotTable::validate_creation(const proto::Snapshot& snapshot) const {
 
 Status SnapshotTable::validate_revert(SnapshotId id) const {
   const proto::Snapshot* target = find_by_id(id);
-  if (target == nullptr || target->is_hidden()) {
+  if (target == nullptr) {
     return describe_missing_snapshot(id);
   }
   if (const proto::Snapshot* hidden = find_snapshot(table_, [&](const proto::Snapshot& snapshot) {
@@ -168,6 +170,8 @@ Status SnapshotTable::apply_change(LogIndex index, const Change& change) {
   } else if (change.has_detach_parent()) {
     table_.set_has_parent(false);
   } else if (!table_.discarded_versions().empty()) {
+    table_.set_forgotten_revert_index(
+        std::max(table_.forgotten_revert_index(), table_.discarded_versions(0).end() - 1));
     table_.mutable_discarded_versions()->DeleteSubrange(0, 1);
   }
   return {};

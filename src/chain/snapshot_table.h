@@ -11,6 +11,9 @@ namespace catena {
 
 using SnapshotId = TaggedInteger<struct SnapshotIdTag>;
 
+// Of Store::count_free_slots: one for the snapshot, and one for the map of the layer above it.
+inline constexpr std::uint64_t kSlotsPerSnapshot = 2;
+
 // The snapshots of a volume. It is a function of the log, so every member computes the same table,
 // and it is stored with Store::commit_layout. Performs no I/O and reads no clock.
 class SnapshotTable {

@@ -6,8 +6,10 @@
 
 namespace catena {
 
-// Returns the query for the tombstones in the gaps of `log`, from `first_block` on.
-BlockQuery make_tombstone_query(const ReplicaLog& log, std::uint64_t first_block);
+// Returns the query for the next tombstones in the gaps of `log`, or nullopt after the last layer.
+std::optional<BlockQuery> make_tombstone_query(const ReplicaLog& log, LayerCursor cursor);
+// Turns the reply to that query into a batch for `log`, and returns the cursor after it.
+LayerCursor prepare_tombstone_batch(const ReplicaLog& log, FetchedBlocks& fetched);
 
 // Frees the blocks of a partial member that were trimmed while it was away. The member stores every
 // new write, so they would fill its server while its backfill waits for a grant.
@@ -26,7 +28,7 @@ class TombstoneFetcher {
   ChainContext& context_;
   ReplicaLog& log_;
   NodeId head_;
-  std::uint64_t next_block_ = 0;
+  LayerCursor cursor_;
   bool is_running_ = false;
   Lifetime lifetime_;
 };

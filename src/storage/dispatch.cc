@@ -141,16 +141,17 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
   if (!request) {
     return;
   }
+  const auto view = body.take_value<ReadView>();
   if (ChainMember* member = find_member(table, *request)) {
     if (request->max_interval_count == kRecordQuery) {
       send_protobuf(table.get_context().transport, sender, Lane::kData, MessageType::kChainUpdate,
                     table.find_replica(request->volume)->find_log()->get_activation());
     }
-    member->handle_read(sender, *request);
+    member->handle_read(sender, *request, view);
   } else if (!try_hold_request(
                  table, *request,
                  {MessageType::kReadRequest, request->client_id, request->request_id}, 0,
-                 [=](ChainMember& activated) { activated.handle_read(sender, *request); })) {
+                 [=](ChainMember& activated) { activated.handle_read(sender, *request, view); })) {
     send_read_reply(table.get_context().transport, sender, *request,
                     refuse_request(table, sender, request->volume, request->epoch));
   }

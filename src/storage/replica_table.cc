@@ -231,6 +231,19 @@ void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeReque
   }
 }
 
+void ReplicaTable::handle_snapshot_request(NodeId sender, proto::SnapshotRequest request) {
+  Replica* replica = find_replica(request.volume_id());
+  if (replica == nullptr || request.term() < metadata_.highest_term()) {
+    return;
+  }
+  if (ChainMember* member = replica->find_member(request.epoch())) {
+    member->handle_snapshot_request(sender, std::move(request));
+  } else if (const ReplicaLog* log = replica->find_log();
+             log != nullptr && log->get_activation().epoch() == request.epoch()) {
+    replica->record_refusal();  // The leader changes the chain of an idle volume only for a stall.
+  }
+}
+
 void ReplicaTable::handle_connection_closed(NodeId peer, Lane lane) {
   if (get_role(peer) == Role::kConfig && lane == Lane::kBulk) {
     // Nobody asks again for a lost unrequested status, so the next maintenance repeats them all.
@@ -485,8 +498,10 @@ proto::SpaceStatus ReplicaTable::make_space_status() const {
   proto::SpaceStatus status;
   status.set_capacity_bytes(usage.capacity_blocks * kBlockSize);
   status.set_used_bytes(usage.used_blocks * kBlockSize);
-  // One slot holds the server's own metadata.
-  status.set_max_replica_count(std::min(usage.max_replica_count - 1, kMaxReplicaCount));
+  // The server's own metadata and the snapshots take slots too.
+  status.set_max_replica_count(
+      std::min({usage.max_replica_count - 1,
+                stored_volumes_.size() + context_.store.count_free_slots(), kMaxReplicaCount}));
   status.set_reserved_bytes(context_.ledger.get_recovery_reservations() * kBlockSize);
   status.set_pending_bytes(context_.ledger.get_pending_blocks() * kBlockSize);
   status.set_is_credit_scarce(context_.ledger.is_credit_scarce());

@@ -29,6 +29,7 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
 
   void handle_commands(NodeId sender, const proto::ServerCommands& commands);
   void handle_change_request(NodeId sender, const proto::ChangeRequest& request);
+  void handle_snapshot_request(NodeId sender, proto::SnapshotRequest request);
   void handle_connection_closed(NodeId peer, Lane lane);
   // Stores the latest of them for a rebuild of the config store.
   void store_revocations(const RevocationLog::Revocations& revocations);

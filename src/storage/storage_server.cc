@@ -83,10 +83,10 @@ void StorageServer::handle_store_failure(const Error& error) {
   config_link_.send_heartbeat();
 }
 
-void StorageServer::handle_map_damage(VolumeId volume, LogIndex /*layer_version*/, Interval range) {
+void StorageServer::handle_map_damage(VolumeId volume, LogIndex layer_version, Interval range) {
   count_probe("chain.map_damaged");
   if (Replica* replica = replicas_ ? replicas_->find_replica(volume) : nullptr) {
-    replica->handle_damage({range});
+    replica->handle_damage(layer_version, {range});
   }
 }
 
@@ -123,6 +123,10 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
   } else if (type == MessageType::kRegistrationReply) {
     if (const auto reply = parse_protobuf<proto::RegistrationReply>(body)) {
       config_link_.handle_registration_reply(*reply);
+    }
+  } else if (type == MessageType::kSnapshotRequest) {
+    if (auto request = parse_protobuf<proto::SnapshotRequest>(body); request && replicas_) {
+      replicas_->handle_snapshot_request(sender, std::move(*request));
     }
   } else if (type == MessageType::kServerCommands) {
     const auto commands = parse_protobuf<proto::ServerCommands>(body);

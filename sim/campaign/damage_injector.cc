@@ -23,6 +23,19 @@ void add_blocks(IntervalSet& blocks, const IntervalSet& other) {
   }
 }
 
+// Returns the blocks that are among `layer_blocks` in any layer; see read_disks.
+IntervalSet join_layers(const IntervalSet& layer_blocks) {
+  IntervalSet blocks;
+  for (std::uint64_t offset = 0; layer_blocks.overlaps({offset, UINT64_MAX});
+       offset += kMaxVolumeBlockCount) {
+    const IntervalSet layer = layer_blocks.intersect({{offset, offset + kMaxVolumeBlockCount}});
+    for (const Interval interval : layer.get_intervals()) {
+      blocks.add({interval.begin - offset, interval.end - offset});
+    }
+  }
+  return blocks;
+}
+
 // Returns the unreadable blocks of each full replica on `snapshot`.
 BlocksByVolume find_unreadable_blocks(Cluster& cluster, NodeId server, DiskImage snapshot) {
   World& world = cluster.get_world();
@@ -45,14 +58,20 @@ BlocksByVolume find_unreadable_blocks(Cluster& cluster, NodeId server, DiskImage
                                          metadata.prepared_epoch() == 0) {
       continue;  // A move may have started. Its replica has no gap until it has prepared.
     }
-    load_range_map(
-        *store->value(), replica.volume, {0, kMaxVolumeBlockCount},
-        [&](const Result<RangeMap>& map) {
-          blocks[replica.volume] = select_blocks(map.value().extents, ExtentKind::kLost);
-        },
-        true);
-    require(world.run_until([&] { return blocks.contains(replica.volume); }, kLivenessTimeout),
-            "liveness: a scan of {} did not finish", server);
+    IntervalSet& lost_blocks = blocks[replica.volume];
+    std::uint64_t offset = 0;
+    for (const LogIndex view_index : replica.layout.list_views()) {
+      std::optional<RangeMap> map;
+      load_range_map(*store->value(), replica.volume, {0, kMaxVolumeBlockCount},
+                     [&](const Result<RangeMap>& result) { map = result.value(); }, true,
+                     {replica.layout.get_layer_versions(view_index), replica.layout.index});
+      require(world.run_until([&] { return map.has_value(); }, kLivenessTimeout),
+              "liveness: a scan of {} did not finish", server);
+      for (const Extent& extent : map->list_lost_extents()) {
+        lost_blocks.add({offset + extent.first_block, offset + extent.get_range().end});
+      }
+      offset += kMaxVolumeBlockCount;
+    }
   }
   loop.stop();
   return blocks;
@@ -70,7 +89,8 @@ IntervalSet decode_ranges(const google::protobuf::RepeatedPtrField<admin::ByteRa
 Status check_volume(Cluster& cluster, const GuestVolume& volume,
                     const std::map<NodeId, BlocksByVolume>& disks) {
   const VolumeChecker& checker = volume.checker;
-  const IntervalSet allowed_blocks = checker.get_lost_blocks();
+  IntervalSet allowed_blocks = checker.get_lost_blocks();
+  add_blocks(allowed_blocks, volume.frozen_lost_blocks);
   const admin::VolumeInfo info =
       execute_admin_request(
           cluster, parse_admin_request(fmt::format("show_volume {{ name: '{}' }}", volume.name)))
@@ -82,8 +102,9 @@ Status check_volume(Cluster& cluster, const GuestVolume& volume,
   for (const proto::Member& member :
        cluster.get_metadata().find_volume(info.id())->volume().members()) {
     const BlocksByVolume& disk = disks.at(NodeId{member.server()});
-    const IntervalSet blocks =
-        disk.contains(info.id()) ? disk.at(info.id()).intersect(all_blocks) : all_blocks;
+    const IntervalSet blocks = disk.contains(info.id())
+                                   ? join_layers(disk.at(info.id())).intersect(all_blocks)
+                                   : all_blocks;
     if (blocks != reported_blocks || blocks.intersect(allowed_blocks) != blocks) {
       return make_error(ErrorCode::kCorruption,
                         "{} on {} has {} unreadable blocks; {} are reported and {} allowed",
@@ -98,7 +119,7 @@ Status check_volume(Cluster& cluster, const GuestVolume& volume,
 // Returns the blocks that no full replica has, apart from that on `excluded_server`.
 IntervalSet find_lost_blocks(VolumeId volume, const std::map<NodeId, BlocksByVolume>& disks,
                              NodeId excluded_server = NodeId::kNone) {
-  IntervalSet blocks{{0, kMaxVolumeBlockCount}};
+  IntervalSet blocks{{0, (kMaxSnapshotCount + 1) * kMaxVolumeBlockCount}};
   for (const auto& [server, disk] : disks) {
     if (server != excluded_server && disk.contains(volume)) {
       blocks = blocks.intersect(disk.at(volume));
@@ -176,12 +197,17 @@ void damage_servers(Cluster& cluster, Workload& workload) {
       for (const auto& [server, surplus] : surplus_blocks) {
         add_blocks(blocks, surplus);
       }
-      monitor.add_volume(volume, checker, surplus_blocks);
+      // The servers report damage without its layer, so the monitor could not follow it.
+      if (cluster.get_monitor().get_model(volume).has_snapshots()) {
+        guest.get_volume().frozen_lost_blocks = join_layers(blocks);
+      } else {
+        monitor.add_volume(volume, checker, surplus_blocks);
+      }
       for (const proto::DeleteOrder& order : record->volume().delete_orders()) {
         ordered_servers.insert(NodeId{order.server()});
       }
     }
-    checker.set_lost_blocks(blocks.intersect(all_blocks));
+    checker.set_lost_blocks(join_layers(blocks).intersect(all_blocks));
   }
   for (const NodeId id : servers) {
     if (!ordered_servers.contains(id) || random.draw_chance(0.3)) {

@@ -6,7 +6,8 @@ namespace catena::sim {
 
 using BlocksByVolume = std::map<VolumeId, IntervalSet>;
 
-// Returns the unreadable blocks of each full replica on each server's disk.
+// Returns the unreadable blocks of each full replica on each server's disk. A block of the n-th
+// layer has n * kMaxVolumeBlockCount added to its number.
 std::map<NodeId, BlocksByVolume> read_disks(Cluster& cluster);
 
 // Flips a bit in `share` of the written blocks in `offsets`.

@@ -249,7 +249,7 @@ void FaultInjector::schedule_fault() {
            MessageType::kServerCommands, MessageType::kServerReports, MessageType::kLogRequest,
            MessageType::kBlockReply, MessageType::kLeaseGrant, MessageType::kRegistration,
            MessageType::kChangeRequest, MessageType::kChangeRequest, MessageType::kOwnershipRequest,
-           MessageType::kOwnershipReply});
+           MessageType::kOwnershipReply, MessageType::kSnapshotRequest});
     }
     timer_.start(trigger_ ? 2 * mean_interval_ : 0ns, [this] { inject_fault(NodeId::kNone); });
   });

@@ -14,6 +14,7 @@
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
+#include "sim/cluster/snapshot_user.h"
 #include "sim/cluster/space_oracle.h"
 
 namespace catena::sim {
@@ -113,6 +114,10 @@ class SeedRun {
       check_old_disks(cluster_, workload_);
     }
     create_volumes();
+    has_snapshots_ = random_.draw_chance(0.5);
+    if (has_snapshots_ && !is_space_scarce()) {
+      create_early_snapshots();
+    }
     // It comes first, because a connection may close seconds after an earlier fault has ended.
     if (has_overload) {
       check_overload();
@@ -191,6 +196,16 @@ class SeedRun {
     }
     workload_.wait_until_idle("liveness of volume creation");
     require(!workload_.get_guests().empty(), "availability: no volume could be created");
+  }
+
+  void create_early_snapshots() {
+    for (std::uint64_t count = random_.draw_below(4); count > 0; --count) {
+      for (int round = 0; round < 5; ++round) {
+        queue_burst();
+        workload_.wait_until_idle("liveness before a snapshot");
+      }
+      snapshots_.create_snapshots();
+    }
   }
 
   // Returns the number of operations that it has queued.
@@ -331,6 +346,11 @@ class SeedRun {
     wait_until_healthy(cluster_);
     check_reported_damage(cluster_, workload_);
     workload_.read_volumes();
+    snapshots_.read_snapshots();
+    snapshots_.delete_snapshots();
+    for (const Guest& guest : workload_.get_guests()) {
+      guest.get_volume().frozen_lost_blocks = {};
+    }
     overwrite_lost_blocks(cluster_, workload_);  // The later phases allow no EIO.
     check_reported_damage(cluster_, workload_);
   }
@@ -343,6 +363,9 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
+    if (has_snapshots_) {
+      snapshots_.start(duration / random_.draw_choice({10, 30, 100}), may_destroy_data);
+    }
     Duration upgrade_time =
         cluster_.get_options().initial_format != kMaxFormat && random_.draw_chance(0.8)
             ? random_.draw_duration(world_.get_time(), end_time)
@@ -357,6 +380,7 @@ class SeedRun {
       world_.run_for(random_.draw_duration(0ns, 2 * mean_delay));
     }
     get_probe_counts()["sim.operations_under_faults"] += workload_.get_success_count();
+    snapshots_.stop();
     injector_.stop();
   }
 
@@ -409,7 +433,10 @@ class SeedRun {
   }
 
   void check_healed_cluster() {
+    snapshots_.wait_until_idle();
     if (is_space_scarce()) {
+      snapshots_.read_snapshots();
+      snapshots_.delete_snapshots();
       trim_volumes();
     }
     wait_until_healthy(cluster_);
@@ -420,6 +447,7 @@ class SeedRun {
       check_spread();
     }
     workload_.read_volumes();
+    snapshots_.read_snapshots();
     check_healed_stores(cluster_);
   }
 
@@ -468,6 +496,8 @@ class SeedRun {
   Random& random_ = world_.get_random();
   Cluster cluster_;
   Workload workload_{cluster_};
+  SnapshotUser snapshots_{cluster_, workload_};
+  bool has_snapshots_ = false;
   FaultInjector injector_{cluster_, workload_};
 };
 

@@ -30,6 +30,15 @@ void History::finish_write(Tick write, Interval sectors, absl::FunctionRef<bool(
   }
 }
 
+void History::restore_values(const std::vector<Tick>& values) {
+  const Interval sectors{0, sectors_.size()};
+  const Tick write = start_write(sectors, false);
+  for (std::uint64_t sector = sectors.begin; sector < sectors.end; ++sector) {
+    sectors_[sector].back().value = values[sector];
+  }
+  finish_write(write, sectors, [](Tick /*other_write*/) { return false; });
+}
+
 void History::fence_writes(Interval sectors, absl::FunctionRef<bool(Tick)> is_selected) {
   const Tick now = take_tick();
   for (std::uint64_t sector = sectors.begin; sector < sectors.end; ++sector) {

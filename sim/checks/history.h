@@ -41,6 +41,8 @@ class History {
   void fence_writes(Interval sectors, absl::FunctionRef<bool(Tick)> is_selected);
   void unfence_writes(absl::FunctionRef<bool(Tick)> is_selected);
 
+  // Records a write that gives each sector the value of an earlier one, and ends at once.
+  void restore_values(const std::vector<Tick>& values);
   Tick start_read();
   // Fails if no linearization lets `read` return `value` for `sector`.
   [[nodiscard]] Status check_value(Tick read, std::uint64_t sector, Tick value);

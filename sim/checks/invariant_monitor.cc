@@ -142,6 +142,7 @@ void InvariantMonitor::record_write_request(const WriteRequest& request) {
   state.is_rejected &=
       request.acquire_index == std::exchange(state.acquire_index, request.acquire_index);
   state.last_epoch = std::max(state.last_epoch, request.epoch);
+  state.is_fill = request.operation == Operation::kFill;
   state.data_block_count =
       request.operation == Operation::kWrite ? count_blocks(request.length) : 0;
   std::uint64_t& watermark = watermarks_[request.session_token];
@@ -165,7 +166,7 @@ void InvariantMonitor::check_write_reply(NodeId server, const WriteReply& reply)
         const auto [epoch, members] = activation;
         return epoch >= request.first_epoch && (members & ~request.durable_servers) == 0;
       });
-  require(is_durable,
+  require(is_durable || request.is_fill,
           "I1: {} acknowledged volume={} epoch={} request_number={} with durable_servers={:#b}",
           server, reply.volume, reply.epoch, reply.request_number, request.durable_servers);
 }
@@ -241,6 +242,7 @@ void InvariantMonitor::discard_history(VolumeId volume) {
   VolumeState& state = volumes_[volume];
   state.has_discarded_history = true;
   state.committed_checksums.clear();
+  state.model.is_exact = false;
   if (const proto::VolumeRecord* record = metadata_.find_volume(volume)) {
     state.activations.erase(state.activations.upper_bound(record->volume().epoch()),
                             state.activations.end());
@@ -351,7 +353,7 @@ void InvariantMonitor::handle_committed_record(NodeId server, VolumeId volume,
   VolumeState& state = volumes_[volume];
   const auto [entry, is_new] = state.committed_checksums.try_emplace(record.index, record.checksum);
   if (is_new) {
-    record.has_data ? state.live_blocks.add(record.range) : state.live_blocks.remove(record.range);
+    state.model.apply_record(record.index, record.effect);
   }
   require(entry->second == record.checksum,
           "log agreement: {} committed a different record at volume={} index={}", server, volume,
@@ -364,14 +366,6 @@ void InvariantMonitor::handle_committed_record(NodeId server, VolumeId volume,
             record.tag.request_number, index, record.index);
     index = record.index;
   }
-}
-
-std::uint64_t InvariantMonitor::count_live_blocks(VolumeId volume) const {
-  std::uint64_t count = 0;
-  for (const Interval interval : volumes_.at(volume).live_blocks.get_intervals()) {
-    count += interval.end - interval.begin;
-  }
-  return count;
 }
 
 std::uint64_t InvariantMonitor::find_largest_waiting_write(VolumeId volume) const {

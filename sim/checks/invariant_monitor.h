@@ -13,6 +13,7 @@
 #include "chain/record.h"
 #include "config/metadata/metadata_state.h"
 #include "sim/checks/damage_monitor.h"
+#include "sim/checks/log_model.h"
 #include "sim/runtime/network.h"
 #include "wire/chain.pb.h"
 
@@ -22,8 +23,7 @@ struct RecordSummary {
   LogIndex index = 0;
   RecordTag tag;
   std::uint32_t checksum = 0;  // Of the tag and the data.
-  Interval range;
-  bool has_data = false;
+  RecordEffect effect;
 };
 
 // Checks invariants I1, I3, I4 and I5 and the agreement of the logs, from what crosses the
@@ -53,8 +53,8 @@ class InvariantMonitor {
   [[nodiscard]] std::size_t count_activations(VolumeId volume) const {
     return volumes_.at(volume).activations.size();
   }
-  // Returns the number of blocks that hold data after every record that has been committed.
-  [[nodiscard]] std::uint64_t count_live_blocks(VolumeId volume) const;
+  // Returns the result of every record that has been committed.
+  LogModel& get_model(VolumeId volume) { return volumes_[volume].model; }
   // Returns the block count of the largest write that waits in the volume's last epoch, or 0.
   [[nodiscard]] std::uint64_t find_largest_waiting_write(VolumeId volume) const;
 
@@ -73,6 +73,7 @@ class InvariantMonitor {
     Epoch last_epoch = 0;
     std::uint64_t data_block_count = 0;
     bool is_rejected = false;
+    bool is_fill = false;        // It may have any number of records.
     LogIndex acquire_index = 0;  // With which it was last sent.
   };
   struct ReplicaState {
@@ -84,7 +85,7 @@ class InvariantMonitor {
     std::map<Epoch, ServerSet> activations;
     std::map<NodeId, ReplicaState> replicas;
     absl::flat_hash_map<LogIndex, std::uint32_t> committed_checksums;
-    IntervalSet live_blocks;
+    LogModel model;
     Epoch last_served_epoch = 0;
     // The last activation if a head has made it and the config service has not committed it yet.
     Epoch uncommitted_epoch = 0;

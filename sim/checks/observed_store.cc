@@ -9,7 +9,7 @@ namespace {
 RecordSummary summarize_record(const Record& record) {
   const std::uint32_t checksum =
       compute_crc32c(record.blocks.checksums.get_bytes(), compute_crc32c(record.tag));
-  return {record.index, get_tag(record), checksum, record.get_range(), !record.blocks.data.empty()};
+  return {record.index, get_tag(record), checksum, summarize_effect(record)};
 }
 
 }  // namespace
@@ -91,7 +91,8 @@ std::uint64_t ObservedStore::count_uncommitted_blocks(VolumeId volume) const {
   std::uint64_t count = 0;
   if (const auto entry = uncommitted_records_.find(volume); entry != uncommitted_records_.end()) {
     for (const RecordSummary& record : entry->second) {
-      count += record.has_data ? record.range.end - record.range.begin : 0;
+      count += record.effect.blocks.size() +
+               (record.effect.change && record.effect.change->has_create() ? 1 : 0);
     }
   }
   return count;

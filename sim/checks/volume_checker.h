@@ -25,6 +25,9 @@ class VolumeChecker {
   [[nodiscard]] Buffer make_content(Tick write, Interval sectors) const;
   void finish_write(Tick write, Interval sectors, IoStatus status);
 
+  // A revert has committed, and each sector holds what the write in `values` has stored there.
+  void restore_values(const std::vector<Tick>& values) { history_.restore_values(values); }
+
   Tick start_read(ClientNumber client);
   // Takes the result of a read or of an allocation query.
   void finish_read(Tick read, Interval sectors, const IoResult& result);

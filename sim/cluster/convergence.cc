@@ -82,6 +82,24 @@ Status check_copies(const proto::Volume& volume, ReplicaReports& replicas) {
   return {};
 }
 
+// Each member stores exactly the blocks that the live volume or a snapshot shows.
+Status check_space(Cluster& cluster, const proto::Volume& volume) {
+  const VolumeId id = volume.spec().id();
+  const LogModel& model = cluster.get_monitor().get_model(id);
+  if (!model.is_exact || cluster.allows_lost_ranges) {
+    return {};
+  }
+  const std::uint64_t expected_blocks = model.count_used_blocks();
+  for (const proto::Member& member : volume.members()) {
+    const Node& node = cluster.get_node(NodeId{member.server()});
+    if (node.store && node.store->get_used_blocks(id) != expected_blocks) {
+      return make_error(ErrorCode::kCorruption, "{} has used_blocks={} in volume={}, expected {}",
+                        node.id, node.store->get_used_blocks(id), id, expected_blocks);
+    }
+  }
+  return {};
+}
+
 Status check_replicas(Cluster& cluster) {
   ReplicaReports replicas = check_disks(cluster);
   for (const auto& [key, replica] : replicas) {
@@ -91,8 +109,9 @@ Status check_replicas(Cluster& cluster) {
     }
   }
   for (const auto& [name, volume] : cluster.get_metadata().get_volume_names()) {
-    CATENA_RETURN_IF_ERROR(
-        check_copies(cluster.get_metadata().find_volume(volume)->volume(), replicas));
+    const proto::Volume& record = cluster.get_metadata().find_volume(volume)->volume();
+    CATENA_RETURN_IF_ERROR(check_copies(record, replicas));
+    CATENA_RETURN_IF_ERROR(check_space(cluster, record));
   }
   for (const auto& [key, replica] : replicas) {
     if (replica.volume != 0) {

@@ -22,7 +22,8 @@ void scrub_until(Cluster& cluster, const std::function<Status()>& check);
 void scrub_until_repaired(Cluster& cluster, NodeId server);
 
 // Runs the world until the disks hold three identical copies of every volume and no other replica.
-// They must never hold a leaked or damaged block.
+// They must never hold a leaked or damaged block, and each copy must use exactly the space of the
+// volume and its snapshots.
 void check_healed_stores(Cluster& cluster);
 
 }  // namespace catena::sim

@@ -59,7 +59,7 @@ bool is_volume_blocked(Cluster& cluster, const proto::Volume& volume) {
   }
   // Without a full member, one server must take all live data. Otherwise one must take the write.
   const std::uint64_t block_count = full_member == nullptr
-                                        ? cluster.get_monitor().count_live_blocks(id)
+                                        ? cluster.get_monitor().get_model(id).count_used_blocks()
                                         : cluster.get_monitor().find_largest_waiting_write(id);
   spdlog::info("volume={} has_full_member={} needs block_count={}", id, full_member != nullptr,
                block_count);

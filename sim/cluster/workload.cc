@@ -14,6 +14,9 @@ Workload::Workload(Cluster& cluster) : cluster_(cluster) {
         is_running ? guest.connect() : guest.disconnect();
       }
     }
+    if (gateway_observer_) {
+      gateway_observer_(gateway, is_running);
+    }
   });
 }
 

@@ -31,6 +31,10 @@ class Workload {
   // Replaces the process of each guest. Then the first guest that writes owns `volume`.
   static void restart_guests(GuestVolume& volume);
 
+  // `observer` runs after that of the guests.
+  void set_gateway_observer(Cluster::GatewayObserver observer) {
+    gateway_observer_ = std::move(observer);
+  }
   std::deque<Guest>& get_guests() { return guests_; }
   [[nodiscard]] std::uint64_t get_success_count() const;
   // Returns whether every operation and admin request has completed.
@@ -48,6 +52,7 @@ class Workload {
   Cluster& cluster_;
   std::deque<GuestVolume> volumes_;
   std::deque<Guest> guests_;
+  Cluster::GatewayObserver gateway_observer_;
   int pending_request_count_ = 0;
 };
 

@@ -109,6 +109,7 @@ void ScriptedChain::send_commands(std::uint32_t server, proto::ServerCommands co
   const Buffer& body = mailbox_.messages.at({get_node(server), MessageType::kHeartbeat}).back();
   commands.set_incarnation(parse_protobuf<proto::Heartbeat>(body)->incarnation());
   commands.set_term(1);
+  commands.set_zone_format(to_number(zone_format_));
   mailbox_.messages[{get_node(server), MessageType::kServerReports}].clear();
   send_protobuf(leader_.get_transport(), get_node(server), Lane::kBulk,
                 MessageType::kServerCommands, commands);
@@ -153,6 +154,7 @@ void ScriptedChain::prepare(const std::vector<std::uint32_t>& members, Epoch pre
   prepare.set_volume_id(kVolume);
   prepare.set_epoch(epoch_);
   prepare.set_previous_epoch(previous_epoch);
+  prepare.set_may_discard(zone_format_ == Format::k3);
   for (const std::uint32_t server : members) {
     const proto::ReplicaStatus status = seal(server, epoch_).status();
     const LogIndex last_index =
@@ -201,6 +203,9 @@ void ScriptedChain::activate(std::uint32_t server) {
   proto::ServerCommands commands;
   proto::Volume& volume = *commands.add_activations();
   volume.mutable_spec()->set_id(kVolume);
+  if (is_clone_) {
+    volume.mutable_spec()->mutable_parent();
+  }
   volume.set_epoch(epoch_);
   *volume.mutable_rollbacks() = rollbacks_;
   for (const std::uint32_t number : members_) {
@@ -343,7 +348,7 @@ std::optional<ReplyStatus> ScriptedChain::send_write(WriteRequest request, char 
                                                      std::uint32_t server) {
   request.epoch = epoch_;
   request.reply_server = get_node(server);
-  const std::string data(request.operation == Operation::kWrite ? request.length : 0, fill);
+  const std::string data(request.operation == Operation::kZero ? 0 : request.length, fill);
   const BlockData blocks = BlockData::compute_checksums(Buffer::copy_from(to_bytes(data)));
   const MessageType type =
       request.is_version_2 != 0 ? MessageType::kVersion2Reply : MessageType::kWriteReply;
@@ -374,6 +379,37 @@ void ScriptedChain::send_read(std::uint32_t server, std::uint64_t block, Epoch e
   mailbox_.messages[{get_node(server), MessageType::kReadReply}].clear();
   gateway_.get_transport().send(get_node(server), Lane::kData, MessageType::kReadRequest,
                                 get_object_bytes(request));
+}
+
+ScriptedChain::ViewResult ScriptedChain::read_view(std::uint32_t server, ReadView view,
+                                                   ReadKind kind, Interval blocks) {
+  const ReadRequest request{.volume = kVolume,
+                            .epoch = epoch_,
+                            .request_id = ++read_count_,
+                            .first_block = blocks.begin,
+                            .block_count = blocks.end - blocks.begin,
+                            .kind = kind};
+  gateway_.get_transport().send(get_node(server), Lane::kData, MessageType::kReadRequest,
+                                get_object_bytes(request),
+                                Buffer::copy_from(get_object_bytes(view)));
+  Buffer body = receive(server, MessageType::kReadReply).value();
+  const ReplyStatus status = body.take_value<ReadReply>().value().status;
+  const ViewReply reply = body.take_value<ViewReply>().value_or(ViewReply());
+  return {status, reply, body};
+}
+
+std::optional<proto::SnapshotReport> ScriptedChain::send_snapshot_request(
+    proto::SnapshotRequest request) {
+  request.set_volume_id(kVolume);
+  request.set_epoch(epoch_);
+  request.set_term(1);
+  if (request.request_id() == 0) {
+    request.set_request_id(++snapshot_request_count_);
+  }
+  send_protobuf(leader_.get_transport(), get_node(members_.front()), Lane::kBulk,
+                MessageType::kSnapshotRequest, request);
+  const auto body = receive(members_.front(), MessageType::kSnapshotReport);
+  return body ? parse_protobuf<proto::SnapshotReport>(*body) : std::nullopt;
 }
 
 std::optional<std::expected<std::string, ReplyStatus>> ScriptedChain::read_block(

@@ -12,6 +12,7 @@
 #include "store/testing/memory_disk.h"
 #include "wire/ownership.pb.h"
 #include "wire/session_messages.h"
+#include "wire/snapshot.pb.h"
 
 namespace catena {
 
@@ -87,6 +88,19 @@ class ScriptedChain {
                                                                     std::uint64_t block,
                                                                     Epoch epoch = 0);
   void send_read(std::uint32_t server, std::uint64_t block, Epoch epoch = 0);
+
+  struct ViewResult {
+    ReplyStatus status = ReplyStatus::kOk;
+    ViewReply reply;
+    Buffer payload;
+  };
+  ViewResult read_view(std::uint32_t server, ReadView view, ReadKind kind, Interval blocks);
+  // Sends `request` to the head, with the next id unless it has one.
+  std::optional<proto::SnapshotReport> send_snapshot_request(proto::SnapshotRequest request);
+  // Both take effect with the next chain change.
+  void enable_format_3() { zone_format_ = Format::k3; }
+  void make_clone() { is_clone_ = true; }
+
   void send_probe(std::uint32_t server);
   [[nodiscard]] std::size_t count_probe_replies(std::uint32_t server) {
     return mailbox_.messages[{get_node(server), MessageType::kPong}].size();
@@ -138,6 +152,9 @@ class ScriptedChain {
   std::uint64_t min_scrub_grant_id_ = 0;
   IntervalSet unrepairable_blocks_;
   std::uint64_t read_count_ = 0;
+  std::uint64_t snapshot_request_count_ = 0;
+  Format zone_format_ = Format::k2;
+  bool is_clone_ = false;
   Contention last_contention_ = Contention::kNone;  // Of the last write reply.
 };
 

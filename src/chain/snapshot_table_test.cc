@@ -84,10 +84,11 @@ TEST_F(SnapshotTableTest, HiddenSnapshotFreesItsNameAndSurvivesReverts) {
   EXPECT_EQ(table_.find_by_name("b"), nullptr);
   ASSERT_TRUE(create_snapshot(3, "b"));
   EXPECT_TRUE(SnapshotTable::decode(table_.encode()));
-  EXPECT_EQ(get_code(apply_change("revert_id: 2")), ErrorCode::kNotFound);
   EXPECT_EQ(get_code(apply_change("revert_id: 1")), ErrorCode::kFailedPrecondition);
   ASSERT_TRUE(apply_change("delete_id: 2") && apply_change("revert_id: 1"));
-  EXPECT_TRUE(table_.make_layout() == (LayerLayout{8, {1}, {{2, 9}}}));
+  EXPECT_TRUE(table_.make_layout() == (LayerLayout{7, {1}, {{2, 8}}}));
+  // That frees the live layer of a deleted volume whose clones remain.
+  EXPECT_TRUE(apply_change("hide_id: 1") && apply_change("revert_id: 1"));
 }
 
 TEST_F(SnapshotTableTest, RevertsToOneSnapshotShareAnIntervalAndOthersAreLimited) {

@@ -451,10 +451,13 @@ void Sequencer::start_fill_lookup(QueuedRequest& queued) {
           if (sequence != lookup_sequence_) {
             return;
           }
-          const bool has_parent = log_.get_snapshot_table().has_parent(kLiveView);
-          queue_.front().unwritten_blocks = result.transform([&](ReadResult& read) {
-            return has_parent ? std::move(read.unwritten_blocks) : IntervalSet();
-          });
+          if (!result) {
+            queue_.front().unwritten_blocks = std::unexpected(result.error());
+          } else if (log_.get_snapshot_table().has_parent(kLiveView)) {
+            queue_.front().unwritten_blocks = std::move(result->unwritten_blocks);
+          } else {
+            queue_.front().unwritten_blocks = IntervalSet();
+          }
           admit_requests();
         }));
   }

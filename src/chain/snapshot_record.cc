@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/copy_bytes.h"
 
 namespace catena {
 namespace {

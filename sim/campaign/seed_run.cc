@@ -13,6 +13,7 @@
 #include "sim/campaign/reserve_check.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
+#include "sim/cluster/clone_workload.h"
 #include "sim/cluster/convergence.h"
 #include "sim/cluster/snapshot_user.h"
 #include "sim/cluster/space_oracle.h"
@@ -148,6 +149,7 @@ class SeedRun {
     if (random_.draw_chance(0.05)) {
       check_rebuild(random_.draw_chance(0.7) ? backup : MetadataBatch());
     }
+    clones_.delete_all_volumes();
     get_probe_counts()["sim.operations"] += workload_.get_success_count();
     get_probe_counts()["sim.virtual_seconds"] += world_.get_time() / 1s;
     return cluster_.get_digest();
@@ -363,6 +365,8 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
+    clones_.set_random_steps(!is_space_scarce() && cluster_.is_format_3_enabled() &&
+                             random_.draw_chance(0.3));
     if (has_snapshots_) {
       snapshots_.start(duration / random_.draw_choice({10, 30, 100}), may_destroy_data);
     }
@@ -381,6 +385,7 @@ class SeedRun {
     }
     get_probe_counts()["sim.operations_under_faults"] += workload_.get_success_count();
     snapshots_.stop();
+    clones_.set_random_steps(false);
     injector_.stop();
   }
 
@@ -434,6 +439,7 @@ class SeedRun {
 
   void check_healed_cluster() {
     snapshots_.wait_until_idle();
+    clones_.wait_until_idle();
     if (is_space_scarce()) {
       snapshots_.read_snapshots();
       snapshots_.delete_snapshots();
@@ -447,6 +453,7 @@ class SeedRun {
       check_spread();
     }
     workload_.read_volumes();
+    clones_.verify_all_views();
     snapshots_.read_snapshots();
     check_healed_stores(cluster_);
   }
@@ -498,6 +505,7 @@ class SeedRun {
   Workload workload_{cluster_};
   SnapshotUser snapshots_{cluster_, workload_};
   bool has_snapshots_ = false;
+  CloneWorkload clones_{cluster_};
   FaultInjector injector_{cluster_, workload_};
 };
 

@@ -1,5 +1,5 @@
-#include "sim/cluster/clone_workload.h"
 #include "base/probe.h"
+#include "sim/cluster/clone_workload.h"
 #include "sim/cluster/scenario_fixture.h"
 #include "wire/write_codec.h"
 

@@ -50,8 +50,9 @@ bool needs_restart(IoStatus status) {
 
 CloneWorkload::CloneWorkload(Cluster& cluster)
     : cluster_(cluster), random_(cluster.get_world().get_random()) {
-  cluster.add_gateway_observer(lifetime_.guard(
-      [this](const Node& gateway, bool is_running) { handle_gateway_change(gateway, is_running); }));
+  cluster.add_gateway_observer(lifetime_.guard([this](const Node& gateway, bool is_running) {
+    handle_gateway_change(gateway, is_running);
+  }));
 }
 
 void CloneWorkload::queue_step(Callback start) {
@@ -179,7 +180,8 @@ void CloneWorkload::write_sectors(const std::string& name, std::vector<Interval>
         attachment.zero(begin * kSectorSize, (end - begin) * kSectorSize, join);
       } else {
         attachment.write(begin * kSectorSize,
-                         make_sectors(std::span(views_.at(name)).subspan(begin, end - begin)), join);
+                         make_sectors(std::span(views_.at(name)).subspan(begin, end - begin)),
+                         join);
       }
     }
   };

@@ -33,10 +33,12 @@ class CloneWorkload {
   void flatten_volume(const std::string& name);
   void delete_view(const std::string& name);
   // The ranges are disjoint and written concurrently.
-  void write_sectors(const std::string& name, std::vector<Interval> ranges, bool is_zeroing = false);
+  void write_sectors(const std::string& name, std::vector<Interval> ranges,
+                     bool is_zeroing = false);
   // Reads the data and the allocation of all of them at the same time. The reads must fail with
   // `expected_status` unless it is kOk.
-  void verify_views(const std::vector<std::string>& names, IoStatus expected_status = IoStatus::kOk);
+  void verify_views(const std::vector<std::string>& names,
+                    IoStatus expected_status = IoStatus::kOk);
 
   // While it is enabled, a random step follows the last queued one.
   void set_random_steps(bool is_enabled);
@@ -89,7 +91,7 @@ class CloneWorkload {
   std::list<Client> clients_;
   bool has_random_steps_ = false;
   std::size_t clone_count_ = 0;  // Of the random steps.
-  std::uint64_t counter_ = 0;  // For names, words and request ids.
+  std::uint64_t counter_ = 0;    // For names, words and request ids.
   Lifetime lifetime_;
 };
 

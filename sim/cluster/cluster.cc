@@ -145,8 +145,8 @@ void Cluster::start_node(NodeId id) {
     node.gateway =
         std::make_unique<Gateway>(loop, transport, node.client_store,
                                   GatewayOptions{.node = id, .config_replicas = config_nodes});
-    if (gateway_observer_) {
-      gateway_observer_(node, true);
+    for (const GatewayObserver& observer : gateway_observers_) {
+      observer(node, true);
     }
   }
 }
@@ -215,8 +215,10 @@ void Cluster::stop_node(NodeId id, StopMode mode) {
     spdlog::info("fault: {} of {}", is_power_loss ? "power loss" : "crash", id);
     node.process->get_transport().stop(is_power_loss);
     node.process->get_loop().stop();
-    if (node.gateway && gateway_observer_) {
-      gateway_observer_(node, false);
+    for (const GatewayObserver& observer : gateway_observers_) {
+      if (node.gateway) {
+        observer(node, false);
+      }
     }
     node.config.reset();
     node.metadata.reset();

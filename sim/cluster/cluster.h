@@ -110,7 +110,10 @@ class Cluster {
   // Returns whether format 3 is committed, and known to every running server and gateway.
   [[nodiscard]] bool is_format_3_enabled() const;
 
-  void set_gateway_observer(GatewayObserver observer) { gateway_observer_ = std::move(observer); }
+  // It is never removed, so its owner guards it with a Lifetime.
+  void add_gateway_observer(GatewayObserver observer) {
+    gateway_observers_.push_back(std::move(observer));
+  }
   // `observer` sees each message when it is sent.
   void set_message_observer(Network::Observer observer) { message_observer_ = std::move(observer); }
 
@@ -137,7 +140,7 @@ class Cluster {
   InvariantMonitor monitor_;
   BudgetMonitor budget_monitor_;
   RequestMonitor request_monitor_;
-  GatewayObserver gateway_observer_;
+  std::vector<GatewayObserver> gateway_observers_;
   Network::Observer message_observer_;
   std::uint64_t digest_ = 0;
   std::map<NodeId, Node> nodes_;

@@ -28,16 +28,14 @@ SnapshotUser::SnapshotUser(Cluster& cluster, Workload& workload)
       workload_(workload),
       random_(cluster.get_world().get_random()),
       timer_(cluster.get_world().get_loop()) {
-  workload.set_gateway_observer([this](Node& gateway, bool is_running) {
+  cluster.add_gateway_observer(lifetime_.guard([this](Node& gateway, bool is_running) {
     for (SnapshotReader& reader : readers_) {
       if (reader.get_gateway() == gateway.id) {
         is_running ? reader.connect() : reader.disconnect();
       }
     }
-  });
+  }));
 }
-
-SnapshotUser::~SnapshotUser() { workload_.set_gateway_observer(nullptr); }
 
 void SnapshotUser::start(Duration mean_interval, bool may_change) {
   timer_.start(random_.draw_duration(0ns, 2 * mean_interval), [=, this] {

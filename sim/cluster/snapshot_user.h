@@ -16,7 +16,6 @@ class SnapshotUser {
   SnapshotUser(Cluster& cluster, Workload& workload);
   SnapshotUser(const SnapshotUser&) = delete;
   SnapshotUser& operator=(const SnapshotUser&) = delete;
-  ~SnapshotUser();
 
   // Starts random actions until stop. Without `may_change`, it only reads.
   void start(Duration mean_interval, bool may_change);
@@ -47,6 +46,7 @@ class SnapshotUser {
   Workload& workload_;
   Random& random_;
   Timer timer_;
+  Lifetime lifetime_;
   std::uint64_t creation_count_ = 0;
   std::multiset<VolumeId> pending_volumes_;  // Once for each command.
   std::list<SnapshotReader> readers_;

@@ -8,19 +8,14 @@
 namespace catena::sim {
 
 Workload::Workload(Cluster& cluster) : cluster_(cluster) {
-  cluster.set_gateway_observer([this](Node& gateway, bool is_running) {
+  cluster.add_gateway_observer(lifetime_.guard([this](Node& gateway, bool is_running) {
     for (Guest& guest : guests_) {
       if (guest.get_gateway() == gateway.id) {
         is_running ? guest.connect() : guest.disconnect();
       }
     }
-    if (gateway_observer_) {
-      gateway_observer_(gateway, is_running);
-    }
-  });
+  }));
 }
-
-Workload::~Workload() { cluster_.set_gateway_observer(nullptr); }
 
 void Workload::submit_request(const std::string& text, std::function<void(bool)> completion) {
   ++pending_request_count_;

@@ -17,7 +17,6 @@ class Workload {
   explicit Workload(Cluster& cluster);
   Workload(const Workload&) = delete;
   Workload& operator=(const Workload&) = delete;
-  ~Workload();
 
   // Creates a volume, and then connects one guest on each of `gateways`, which may repeat.
   void create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
@@ -31,10 +30,6 @@ class Workload {
   // Replaces the process of each guest. Then the first guest that writes owns `volume`.
   static void restart_guests(GuestVolume& volume);
 
-  // `observer` runs after that of the guests.
-  void set_gateway_observer(Cluster::GatewayObserver observer) {
-    gateway_observer_ = std::move(observer);
-  }
   std::deque<Guest>& get_guests() { return guests_; }
   [[nodiscard]] std::uint64_t get_success_count() const;
   // Returns whether every operation and admin request has completed.
@@ -52,7 +47,7 @@ class Workload {
   Cluster& cluster_;
   std::deque<GuestVolume> volumes_;
   std::deque<Guest> guests_;
-  Cluster::GatewayObserver gateway_observer_;
+  Lifetime lifetime_;
   int pending_request_count_ = 0;
 };
 

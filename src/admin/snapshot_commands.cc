@@ -36,7 +36,8 @@ Status add_snapshot_id(AdminClient& client, Request& request) {
 }
 
 void add_create_command(CLI::App& group) {
-  const AdminCommand command(group, "create", "Take a snapshot of a volume, also while it is in use");
+  const AdminCommand command(group, "create",
+                             "Take a snapshot of a volume, also while it is in use");
   auto* creation = command.request->mutable_create_snapshot();
   add_snapshot_argument(command, creation);
   command.set_printer([=](const auto&, const auto&) {
@@ -98,7 +99,8 @@ void add_revert_command(CLI::App& group) {
 }
 
 void add_clone_command(CLI::App& group) {
-  const AdminCommand command(group, "clone", "Create writable volumes that share a snapshot's data");
+  const AdminCommand command(group, "clone",
+                             "Create writable volumes that share a snapshot's data");
   auto* clone = command.request->mutable_clone_volume();
   add_snapshot_argument(command, clone);
   command.add_argument("name", clone->mutable_new_name(), "Name of the new volume");
@@ -112,9 +114,9 @@ void add_clone_command(CLI::App& group) {
     CATENA_RETURN_IF_ERROR(add_snapshot_id(context.client, *clone));
     CATENA_ASSIGN_OR_RETURN(const admin::Response response,
                             context.client.call(request, get_creation_timeout(clone->count())));
-    context.report(response,
-                   fmt::format("Created {} from {}", format_names(clone->new_name(), clone->count()),
-                               format_snapshot_name(clone->name(), clone->snapshot())));
+    context.report(
+        response, fmt::format("Created {} from {}", format_names(clone->new_name(), clone->count()),
+                              format_snapshot_name(clone->name(), clone->snapshot())));
     return {};
   });
 }

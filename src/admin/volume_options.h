@@ -7,7 +7,8 @@ namespace catena {
 
 inline Duration get_creation_timeout(std::uint64_t volume_count) {
   constexpr Duration kTimeoutPerVolume = 5ms;
-  return AdminClient::kDefaultTimeout + (kTimeoutPerVolume * static_cast<std::uint32_t>(volume_count));
+  return AdminClient::kDefaultTimeout +
+         (kTimeoutPerVolume * static_cast<std::uint32_t>(volume_count));
 }
 
 template <typename Request>

@@ -458,7 +458,10 @@ CLI::App& add_image_command(CLI::App& group, const std::string& name,
                             const std::shared_ptr<ImageOptions>& options,
                             Status (*action)(const ClusterConfig&, const ImageOptions&)) {
   CLI::App& command = *group.add_subcommand(name, description);
-  command.add_option(group.get_name() == "volume" ? "NAME" : "VOLUME@NAME", options->volume, "The " + group.get_name())->required();
+  command
+      .add_option(group.get_name() == "volume" ? "NAME" : "VOLUME@NAME", options->volume,
+                  "The " + group.get_name())
+      ->required();
   command.add_option("FILE", options->file, "The image")->required();
   command.add_option("--format", options->format,
                      "raw, qcow2, vdi, vhdx, vmdk, ...; default by extension, else raw");
@@ -484,15 +487,15 @@ void add_image_commands(CLI::App& program) {
   add_size_option(import_command, "--size", options->size_bytes, "Default: the image's size");
   add_image_command(group, "export", "Copy a volume to a disk image", options, export_image)
       .add_flag("--force", options->is_forced, "Also if FILE exists or the volume is attached");
-  CLI::App& snapshot_command =
-      add_image_command(get_command_group(program, "snapshot", ""), "export",
-                        "Copy a snapshot, or what has changed in it, to a disk image", options,
-                        export_snapshot);
+  CLI::App& snapshot_command = add_image_command(
+      get_command_group(program, "snapshot", ""), "export",
+      "Copy a snapshot, or what has changed in it, to a disk image", options, export_snapshot);
   snapshot_command.add_flag("--force", options->is_forced, "Also if FILE exists");
-  CLI::Option* since = snapshot_command
-      .add_option("--since", options->older_snapshot,
-                  "Write only what has changed since this snapshot, as a qcow2 overlay")
-      ->type_name("OLDER_NAME");
+  CLI::Option* since =
+      snapshot_command
+          .add_option("--since", options->older_snapshot,
+                      "Write only what has changed since this snapshot, as a qcow2 overlay")
+          ->type_name("OLDER_NAME");
   snapshot_command
       .add_option("--backing", options->backing_file,
                   "The image of OLDER_NAME, relative to the directory of FILE")

@@ -22,7 +22,8 @@ class IncrementalCopy {
  public:
   IncrementalCopy(const IncrementalExport& source, const std::filesystem::path& path)
       : source_(source),
-        changes_(make_reader(source.newer, std::string(nbd::kDirtyBitmapPrefix) + source.older.name())),
+        changes_(
+            make_reader(source.newer, std::string(nbd::kDirtyBitmapPrefix) + source.older.name())),
         newer_(make_reader(source.newer, std::string(nbd::kAllocationContext))),
         older_(make_reader(source.older, std::string(nbd::kAllocationContext))),
         writer_(path, source.newer.size_bytes()) {}

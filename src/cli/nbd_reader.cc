@@ -24,8 +24,9 @@ std::string encode_number(std::uint32_t value) {
 std::string encode_string(const std::string& text) { return encode_number(text.size()) + text; }
 
 std::unexpected<Error> describe_lost_connection(int error_number) {
-  return make_error(ErrorCode::kUnavailable, "{}",
-                    make_system_error("no connection to the gateway", error_number).error().message);
+  return make_error(
+      ErrorCode::kUnavailable, "{}",
+      make_system_error("no connection to the gateway", error_number).error().message);
 }
 
 std::unexpected<Error> describe_malformed_reply() {
@@ -86,7 +87,8 @@ Result<Value> NbdReader::receive_value() {
 }
 
 Result<int> NbdReader::send_option(nbd::Option option, const std::string& data) {
-  const nbd::OptionHeader header{.option = option, .length = static_cast<std::uint32_t>(data.size())};
+  const nbd::OptionHeader header{.option = option,
+                                 .length = static_cast<std::uint32_t>(data.size())};
   CATENA_RETURN_IF_ERROR(
       send_bytes(to_bytes(std::string(to_string_view(get_object_bytes(header))) + data)));
   for (int count = 0;; ++count) {

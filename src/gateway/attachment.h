@@ -26,8 +26,8 @@ enum class IoStatus : std::uint8_t {
   kNoSpace,
   kDamaged,  // Every full copy of a block is damaged.
   kDeleted,
-  kRolledBack,  // The volume has lost writes since the client opened it.
-  kNoParent,    // The range is inherited from a snapshot that no longer exists.
+  kRolledBack,   // The volume has lost writes since the client opened it.
+  kNoParent,     // The range is inherited from a snapshot that no longer exists.
   kNeedsParent,  // Only inside the gateway. See ReplyStatus.
 };
 

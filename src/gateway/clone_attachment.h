@@ -41,8 +41,8 @@ class CloneAttachment final : public VolumeAttachment {
   Completion track_request(Completion completion);
 
   ViewReader reader_;
-  // Of all attachments of the client, in their order of arrival. A client that has resent a write on
-  // another connection does not wait for the original, which must not overtake later writes.
+  // Of all attachments of the client, in their order of arrival. A client that has resent a write
+  // on another connection does not wait for the original, which must not overtake later writes.
   std::shared_ptr<WriteList> writes_;
 };
 

@@ -45,8 +45,8 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
                [this](const proto::HealthReport& report) { config_.report_health(report); }),
       context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this, options.shard_count),
-      parents_(std::make_unique<ParentReaders>(
-          loop, context_.zeroes, std::bind_front(&Gateway::get_client_by_id, this))),
+      parents_(std::make_unique<ParentReaders>(loop, context_.zeroes,
+                                               std::bind_front(&Gateway::get_client_by_id, this))),
       progress_timer_(loop),
       eviction_timer_(loop),
       connection_timer_(loop) {

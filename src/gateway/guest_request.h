@@ -43,12 +43,12 @@ struct GuestRequest {
   Buffer remaining_data;              // Only for kWrite; empty if it writes zeroes.
   std::uint32_t max_range_count = 0;  // Only for kQueryAllocation and kQueryChanges.
   ReadView view;
-  bool is_fill = false;               // A kWrite that is sent as Operation::kFill.
-  bool is_metered = false;            // Set by the sender of a probe that is a guest's request.
-  bool is_first_write = false;        // Of its attachment.
-  bool is_probe = false;              // The gateway's own request, which has no attachment.
-  bool is_acquisition = false;        // Writes nothing, and completes once the client may write.
-  bool is_prepaid = false;            // The rate limits have been charged for it already.
+  bool is_fill = false;         // A kWrite that is sent as Operation::kFill.
+  bool is_metered = false;      // Set by the sender of a probe that is a guest's request.
+  bool is_first_write = false;  // Of its attachment.
+  bool is_probe = false;        // The gateway's own request, which has no attachment.
+  bool is_acquisition = false;  // Writes nothing, and completes once the client may write.
+  bool is_prepaid = false;      // The rate limits have been charged for it already.
   std::uint64_t prepayment_bytes =
       0;  // Still to be charged for a later request, before this starts.
   TimePoint arrival_time;

@@ -31,9 +31,9 @@ class ParentCache {
   absl::flat_hash_map<Key, Entries::iterator> positions_;
 };
 
-// Reads one snapshot for all of its clones on this shard. Beyond its size it reads as zero. If it is
-// gone, requests fail with kNoParent. The rate limits of its volume do not apply, because each clone
-// has been charged under its own.
+// Reads one snapshot for all of its clones on this shard. Beyond its size it reads as zero. If it
+// is gone, requests fail with kNoParent. The rate limits of its volume do not apply, because each
+// clone has been charged under its own.
 class ParentReader : public std::enable_shared_from_this<ParentReader> {
  public:
   using Completion = Attachment::Completion;

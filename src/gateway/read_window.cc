@@ -65,9 +65,10 @@ std::uint32_t ReadWindow::get_readable_members() const {
 
 std::optional<RequestWindow::Route> ReadWindow::get_route(const Entry& entry, int route_index) {
   // The many readers of a popular snapshot prefer different members.
-  const std::uint64_t shift = entry.fragment.value().request->view.snapshot_id != 0 ? client_id_ / 2 : 0;
-  const int index = volume_.members_size() - 1 -
-                    static_cast<int>((route_index + shift) % volume_.members_size());
+  const std::uint64_t shift =
+      entry.fragment.value().request->view.snapshot_id != 0 ? client_id_ / 2 : 0;
+  const int index =
+      volume_.members_size() - 1 - static_cast<int>((route_index + shift) % volume_.members_size());
   if ((get_readable_members() & ~entry.excluded_members & (1U << index)) == 0) {
     return std::nullopt;
   }
@@ -78,15 +79,14 @@ std::optional<RequestWindow::Route> ReadWindow::get_route(const Entry& entry, in
 void ReadWindow::send_entry(std::uint64_t number, const Entry& entry) {
   const Fragment& fragment = entry.fragment.value();
   const Interval blocks = get_block_range(fragment);
-  const ReadRequest request{
-      .volume = volume_.spec().id(),
-      .epoch = entry.epoch,
-      .request_id = number,
-      .first_block = blocks.begin,
-      .block_count = blocks.end - blocks.begin,
-      .kind = get_read_kind(fragment.kind),
-      .max_interval_count = fragment.request->max_range_count,
-      .client_id = client_id_};
+  const ReadRequest request{.volume = volume_.spec().id(),
+                            .epoch = entry.epoch,
+                            .request_id = number,
+                            .first_block = blocks.begin,
+                            .block_count = blocks.end - blocks.begin,
+                            .kind = get_read_kind(fragment.kind),
+                            .max_interval_count = fragment.request->max_range_count,
+                            .client_id = client_id_};
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kReadRequest,
                           get_object_bytes(request),
                           needs_view(fragment, volume_.spec())

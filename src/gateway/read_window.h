@@ -23,7 +23,8 @@ class ReadWindow final : public RequestWindow {
   void send_entry(std::uint64_t number, const Entry& entry) override;
 
   // Each stores the payload in the guest request's result. Returns false if it is invalid.
-  [[nodiscard]] bool store_payload(const Entry& entry, const ReadReply& reply, Buffer payload) const;
+  [[nodiscard]] bool store_payload(const Entry& entry, const ReadReply& reply,
+                                   Buffer payload) const;
   [[nodiscard]] bool store_data(const Fragment& fragment, Buffer payload) const;
   static bool store_allocation(const Fragment& fragment, std::uint64_t block_count, Buffer payload);
   void handle_damage(EntryMap::iterator position, NodeId server);

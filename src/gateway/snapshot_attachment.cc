@@ -10,12 +10,13 @@ SnapshotAttachment::SnapshotAttachment(ParentReaders& parents, VolumeClient& vol
                                        const SnapshotExport& snapshot)
     : parents_(parents),
       spec_(snapshot.spec),
-      reader_(parents, volume, snapshot.view, [this, &volume](GuestRequest request) {
-        const Interval range = request.remaining_range;
-        request.is_prepaid = std::exchange(prepaid_bytes_, 0) >= range.end - range.begin;
-        request.is_metered = request.kind == RequestKind::kRead;
-        volume.submit_internal_request(std::move(request));
-      }),
+      reader_(parents, volume, snapshot.view,
+              [this, &volume](GuestRequest request) {
+                const Interval range = request.remaining_range;
+                request.is_prepaid = std::exchange(prepaid_bytes_, 0) >= range.end - range.begin;
+                request.is_metered = request.kind == RequestKind::kRead;
+                volume.submit_internal_request(std::move(request));
+              }),
       volume_spec_callback_(std::make_shared<Callback>([this] { update_spec(); })) {
   volume.add_spec_callback(volume_spec_callback_);
 }

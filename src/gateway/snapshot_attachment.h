@@ -11,8 +11,8 @@ struct SnapshotExport {
   View view;
 };
 
-// A read-only connection to a snapshot. It shares the rate limits of the volume, but is no client of
-// it: it needs no record, and prevents neither a revert nor a deletion.
+// A read-only connection to a snapshot. It shares the rate limits of the volume, but is no client
+// of it: it needs no record, and prevents neither a revert nor a deletion.
 class SnapshotAttachment final : public Attachment {
  public:
   SnapshotAttachment(ParentReaders& parents, VolumeClient& volume, const SnapshotExport& snapshot);

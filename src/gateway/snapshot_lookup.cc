@@ -1,5 +1,5 @@
-// The part of Gateway that resolves VOLUME@SNAPSHOT. The volume's chain has the table, so a snapshot
-// of a cached volume opens without the config service.
+// The part of Gateway that resolves VOLUME@SNAPSHOT. The volume's chain has the table, so a
+// snapshot of a cached volume opens without the config service.
 #include <algorithm>
 
 #include "base/block.h"
@@ -83,24 +83,25 @@ void Gateway::look_up_snapshot(const std::string& name, const proto::ClientIdent
          .completion = [&client, parts, identity, finish](const IoResult& reply) {
            finish(select_snapshots(client, reply, parts.snapshot, identity.pinned_volume_id()));
          }});
-    context_.loop.start_timer(std::max(deadline - context_.loop.get_time(), 0ns),
-                              lifetime_.guard([finish, parts] {
-                                finish(describe_silent_chain(parts.volume));
-                              }));
+    context_.loop.start_timer(
+        std::max(deadline - context_.loop.get_time(), 0ns),
+        lifetime_.guard([finish, parts] { finish(describe_silent_chain(parts.volume)); }));
   };
   look_up_volume({parts.volume, reader, deadline, /*accepts_plain_name=*/true}, query_table);
 }
 
 void Gateway::find_snapshot(const std::string& name, const proto::ClientIdentity& identity,
                             TimePoint deadline, LookupCallback callback) {
-  look_up_snapshot(name, identity, deadline,
-                   [this, callback = std::move(callback)](
-                       const Result<std::vector<SnapshotExport>>& snapshots) mutable {
-                     if (snapshots) {
-                       snapshot_exports_[snapshots->back().spec.id()] = {context_.loop.get_time(), std::make_unique<SnapshotExport>(snapshots->back())};
-                     }
-                     callback(snapshots.transform([](const auto& list) { return list.back().spec; }));
-                   });
+  look_up_snapshot(
+      name, identity, deadline,
+      [this, callback = std::move(callback)](
+          const Result<std::vector<SnapshotExport>>& snapshots) mutable {
+        if (snapshots) {
+          snapshot_exports_[snapshots->back().spec.id()] = {
+              context_.loop.get_time(), std::make_unique<SnapshotExport>(snapshots->back())};
+        }
+        callback(snapshots.transform([](const auto& list) { return list.back().spec; }));
+      });
 }
 
 }  // namespace catena

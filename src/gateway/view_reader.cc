@@ -148,8 +148,9 @@ void ViewReader::add_inherited_data(Interval range, IoResult own, Completion com
   const std::vector<Interval> inherited = own.inherited.get_intervals();
   const auto parts = std::make_shared<std::vector<IoResult>>(inherited.size());
   const auto join = join_completions(
-      inherited.size(), lifetime_.guard([range, parts, own = std::move(own),
-                                         completion = std::move(completion)](IoResult result) mutable {
+      inherited.size(),
+      lifetime_.guard([range, parts, own = std::move(own),
+                       completion = std::move(completion)](IoResult result) mutable {
         std::uint64_t offset = range.begin;
         for (std::size_t index = 0; index < parts->size(); ++index) {
           const Interval part = own.inherited.get_intervals()[index];
@@ -243,8 +244,8 @@ void ViewReader::fill_blocks(Interval range, Completion completion) {
                                      .is_prepaid = true,
                                      .completion = lifetime_.guard(std::move(finish))});
   };
-  auto handle_data = lifetime_.guard(
-      [send_fill, completion = std::move(completion)](IoResult inherited) mutable {
+  auto handle_data =
+      lifetime_.guard([send_fill, completion = std::move(completion)](IoResult inherited) mutable {
         if (inherited.status == IoStatus::kOk) {
           send_fill(inherited, std::move(completion));
         } else {

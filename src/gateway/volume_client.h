@@ -25,7 +25,9 @@ class VolumeClient final : private ClientSession::Handler {
   [[nodiscard]] const proto::Volume& get_record() const { return record_; }
   [[nodiscard]] bool is_deleted() const { return record_.is_deleted(); }
   // A hidden volume serves only the reads of its snapshots.
-  [[nodiscard]] bool is_deleted_for_guests() const { return is_deleted() || get_spec().is_hidden(); }
+  [[nodiscard]] bool is_deleted_for_guests() const {
+    return is_deleted() || get_spec().is_hidden();
+  }
   // Returns false if the volume is deleted, or if only the ClientStore has described it so far.
   [[nodiscard]] bool has_chain() const {
     return !is_deleted() && record_.epoch() != 0 && !is_restored_;

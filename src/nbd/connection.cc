@@ -78,7 +78,9 @@ struct Failure {
 
 Failure describe_failure(const IoResult& result, Command command) {
   const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
-  const auto get_cause = [&](std::string_view usual) { return result.cause.empty() ? usual : std::string_view(result.cause); };
+  const auto get_cause = [&](std::string_view usual) {
+    return result.cause.empty() ? usual : std::string_view(result.cause);
+  };
   switch (result.status) {
     case IoStatus::kOutOfRange:
       return {is_write ? ErrorNumber::kNoSpace : ErrorNumber::kInvalid,

@@ -25,11 +25,11 @@ void query_block_status(Attachment& attachment, const MetaContexts& contexts,
     return;
   }
   const auto status = std::make_shared<IoResult>(IoResult{.examined_length = length});
-  const auto join = join_completions(
-      contexts.has_allocation ? 2 : 1,
-      [status, completion = std::move(completion)](IoResult result) mutable {
-        completion(std::move(result.status == IoStatus::kOk ? *status : result));
-      });
+  const auto join =
+      join_completions(contexts.has_allocation ? 2 : 1,
+                       [status, completion = std::move(completion)](IoResult result) mutable {
+                         completion(std::move(result.status == IoStatus::kOk ? *status : result));
+                       });
   const auto store_ranges = [status, join](std::vector<Interval> IoResult::* ranges) {
     return [status, join, ranges](IoResult result) {
       ((*status).*ranges).swap(result.allocated);

@@ -35,6 +35,12 @@ async function findVolumes() {
   return volumes;
 }
 
+function describeSnapshots({ snapshot_count, snapshot_bytes, parent, flattening }) {
+  const parts = [snapshot_count > 0 && `${snapshot_count}, with ${formatSize(snapshot_bytes)}`,
+                 parent && `clone of ${parent}`, flattening && "flattening"];
+  return parts.filter(Boolean).join("; ") || "\u2013";
+}
+
 function createVolumeRow(explanation) {
   const { volume, causes } = explanation;
   const isFailing = volume.health !== "unavailable" && causes.some(({ severity }) => severity === "critical");
@@ -49,7 +55,7 @@ function createVolumeRow(explanation) {
   });
   return createRow([volume.name, volume.tenant, `${formatSize(volume.used_bytes)} of ${formatSize(volume.size_bytes)}`,
                     createElement("span", level && `loss ${level}`, `${volume.copy_count}, ${health}`),
-                    chain.join(" \u203a "), volume.owner?.description ?? "\u2013", text]);
+                    describeSnapshots(volume), chain.join(" \u203a "), volume.owner?.description ?? "\u2013", text]);
 }
 
 async function updateVolumes() {

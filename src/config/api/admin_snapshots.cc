@@ -99,8 +99,7 @@ AdminOperation run_job(const AdminContext& context, const VolumeState& volume,
     return {};
   };
   auto job = context.snapshots.start_job(
-      volume.id,
-      [check_visibility, planner = std::move(planner)](const Report& report) mutable {
+      volume.id, [check_visibility, planner = std::move(planner)](const Report& report) mutable {
         return check_visibility().and_then([&] { return planner(report); });
       });
   return [&zone = context.zone, job = std::move(job), finish = std::move(finish),
@@ -114,10 +113,9 @@ AdminOperation run_job(const AdminContext& context, const VolumeState& volume,
       return std::nullopt;
     }
     const bool has_sent_change = job->has_sent_change;
-    return make_error(
-        has_sent_change ? ErrorCode::kTimeout : ErrorCode::kFailedPrecondition,
-        "the chain of volume {0} does not answer{1}; see `catena volume explain {0}`", name,
-        has_sent_change ? ", and may have applied the change" : "");
+    return make_error(has_sent_change ? ErrorCode::kTimeout : ErrorCode::kFailedPrecondition,
+                      "the chain of volume {0} does not answer{1}; see `catena volume explain {0}`",
+                      name, has_sent_change ? ", and may have applied the change" : "");
   };
 }
 
@@ -367,29 +365,29 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
                       "volume {0} is read-only; run `catena volume update {0} --read-write` first",
                       request.name());
   }
-  return [&context, &zone, request, id = volume->id, is_owned = std::make_shared<bool>(),
-          attempt = AdminOperation(), retry_time = zone.get_time(),
-          deadline =
-              zone.get_time() + kOwnerReleaseTimeout]() mutable -> std::optional<AdminResult> {
-    if (!attempt) {
-      const VolumeState* current = zone.find_volume(id);
-      if (current == nullptr) {
-        return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
-      }
-      if (zone.get_time() < retry_time) {
-        return std::nullopt;
-      }
-      *is_owned = false;
-      attempt = attempt_revert(context, *current, request, is_owned);
-    }
-    std::optional<AdminResult> result = attempt();
-    if (result && *is_owned && zone.get_time() < deadline) {
-      attempt = nullptr;
-      retry_time = zone.get_time() + kRevertRetryDelay;
-      return std::nullopt;
-    }
-    return result;
-  };
+  return
+      [&context, &zone, request, id = volume->id, is_owned = std::make_shared<bool>(),
+       attempt = AdminOperation(), retry_time = zone.get_time(),
+       deadline = zone.get_time() + kOwnerReleaseTimeout]() mutable -> std::optional<AdminResult> {
+        if (!attempt) {
+          const VolumeState* current = zone.find_volume(id);
+          if (current == nullptr) {
+            return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+          }
+          if (zone.get_time() < retry_time) {
+            return std::nullopt;
+          }
+          *is_owned = false;
+          attempt = attempt_revert(context, *current, request, is_owned);
+        }
+        std::optional<AdminResult> result = attempt();
+        if (result && *is_owned && zone.get_time() < deadline) {
+          attempt = nullptr;
+          retry_time = zone.get_time() + kRevertRetryDelay;
+          return std::nullopt;
+        }
+        return result;
+      };
 }
 
 Result<AdminOperation> start_volume_cloning(const AdminContext& context,

@@ -8,7 +8,7 @@ namespace catena::config {
 Result<AdminOperation> start_snapshot_creation(const AdminContext& context,
                                                const admin::CreateSnapshotRequest& request);
 AdminOperation start_snapshot_listing(const AdminContext& context,
-                                              const admin::VolumeName& request);
+                                      const admin::VolumeName& request);
 Result<AdminOperation> start_snapshot_deletion(const AdminContext& context,
                                                const admin::DeleteSnapshotRequest& request);
 Result<AdminOperation> start_snapshot_revert(const AdminContext& context,

@@ -88,7 +88,9 @@ Status check_quota(const Catalog& catalog, std::string_view tenant, std::uint64_
                       "quota of tenant {} exceeded: {} requested, {} of {} already provisioned{}",
                       quote_text(tenant), format_size(added_bytes),
                       format_size(state->provisioned_bytes), format_size(quota_bytes),
-                      state->snapshot_bytes == 0 ? "" : fmt::format(", and {} in snapshots", format_size(state->snapshot_bytes)));
+                      state->snapshot_bytes == 0 ? ""
+                                                 : fmt::format(", and {} in snapshots",
+                                                               format_size(state->snapshot_bytes)));
   }
   return {};
 }

@@ -77,7 +77,7 @@ Status validate_size(std::uint64_t size_bytes) {
 class VolumeCreation {
  public:
   VolumeCreation(const AdminContext& context, admin::CreateVolumeRequest request, NameRange names,
- std::optional<proto::VolumeParent> parent)
+                 std::optional<proto::VolumeParent> parent)
       : context_(context),
         request_(std::move(request)),
         names_(std::move(names)),
@@ -404,7 +404,7 @@ std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestT
 
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
                                              admin::CreateVolumeRequest request,
- const std::optional<proto::VolumeParent>& parent) {
+                                             const std::optional<proto::VolumeParent>& parent) {
   CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
@@ -444,7 +444,7 @@ Result<AdminOperation> start_volume_deletion(const AdminContext& context,
   admin::Response response;
   response.mutable_deleted()->set_deleted_count(ids.size());
   return [&context, &zone, ids = std::move(ids), response, is_allowed = request.force(),
- hidden_ids = std::vector<VolumeId>(), start_time = zone.get_time(),
+          hidden_ids = std::vector<VolumeId>(), start_time = zone.get_time(),
           deadline = zone.get_time() + kDeliveryTimeout]() mutable -> std::optional<AdminResult> {
     // A gateway may not have reported yet that its client has just disconnected.
     if (Status status = is_allowed ? Status() : check_detached(zone, ids); !status) {

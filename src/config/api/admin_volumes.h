@@ -13,7 +13,7 @@ std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestT
 
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
                                              admin::CreateVolumeRequest request,
- const std::optional<proto::VolumeParent>& parent = {});
+                                             const std::optional<proto::VolumeParent>& parent = {});
 Result<AdminOperation> start_volume_deletion(const AdminContext& context,
                                              admin::DeleteVolumeRequest request);
 Result<AdminOperation> start_volume_update(const AdminContext& context,

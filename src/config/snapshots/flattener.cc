@@ -17,8 +17,9 @@ constexpr std::size_t kMaxActiveCount = 64;
 
 std::string describe_history(const proto::Volume& volume, const proto::SnapshotTable& table) {
   const auto& discarded = table.discarded_versions();
-  return fmt::format("{} {}", volume.rollbacks().empty() ? 0 : volume.rollbacks().rbegin()->epoch(),
-                     discarded.empty() ? table.forgotten_revert_index() : discarded.rbegin()->end());
+  return fmt::format(
+      "{} {}", volume.rollbacks().empty() ? 0 : volume.rollbacks().rbegin()->epoch(),
+      discarded.empty() ? table.forgotten_revert_index() : discarded.rbegin()->end());
 }
 
 // Returns the members of the clone and of its ancestors.
@@ -160,7 +161,8 @@ void Flattener::handle_reply(const proto::FlattenStep& reply) {
         progress.send_time + from_seconds(static_cast<double>(reply.copied_bytes()) /
                                           static_cast<double>(progress.bandwidth->rate));
   }
-  progress.retry_time = reply.error().empty() ? kDistantPast : catalog_.get_time() + kErrorRetryDelay;
+  progress.retry_time =
+      reply.error().empty() ? kDistantPast : catalog_.get_time() + kErrorRetryDelay;
 }
 
 void Flattener::release_bandwidth(Progress& progress) {

@@ -8,8 +8,8 @@
 namespace catena::config {
 
 // Has gateways copy what the flattening clones inherit, one proto::FlattenStep at a time, and then
-// detaches each from its parent. A step takes bandwidth that no repair needs. A new leader starts at
-// offset 0, and the steps skip what is already copied.
+// detaches each from its parent. A step takes bandwidth that no repair needs. A new leader starts
+// at offset 0, and the steps skip what is already copied.
 class Flattener {
  public:
   Flattener(EventLoop& loop, Transport& transport, Catalog& catalog, ChainController& chains,

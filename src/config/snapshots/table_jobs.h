@@ -13,8 +13,9 @@
 namespace catena::config {
 
 // Reads and changes the snapshot tables, which only the chains store. The jobs of one volume run in
-// order. Each begins with a query, after which the head ignores every earlier request, also those of
-// an abandoned job or of an earlier leader. So a job decides on a table that nothing else changes.
+// order. Each begins with a query, after which the head ignores every earlier request, also those
+// of an abandoned job or of an earlier leader. So a job decides on a table that nothing else
+// changes.
 class TableJobs {
  public:
   // A request of which only the change and its conditions are set, or nullopt to end the job.

@@ -389,7 +389,8 @@ admin::Response list_volume_page(
     }
     const proto::VolumeSpec* spec = select_spec(named->second);
     if (spec != nullptr &&
-        (!spec->is_hidden() || request.unhealthy_only() || request.search().contains('+')) && (request.tenant().empty() || request.tenant() == spec->tenant()) &&
+        (!spec->is_hidden() || request.unhealthy_only() || request.search().contains('+')) &&
+        (request.tenant().empty() || request.tenant() == spec->tenant()) &&
         (named->first.contains(request.search()) || spec->tenant().contains(request.search()))) {
       *list.add_volumes() = describe_entry(named->second);
     }

@@ -150,8 +150,8 @@ Result<SnapshotName> parse_snapshot_argument(const std::string& text) {
 Result<admin::SnapshotList> list_snapshots(AdminClient& client, const std::string& volume) {
   admin::Request request;
   request.mutable_list_snapshots()->set_name(volume);
-  return client.call(request).transform(
-      [](const admin::Response& response) { return response.snapshot_list(); });
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
+  return response.snapshot_list();
 }
 
 Result<const admin::SnapshotInfo*> find_listed_snapshot(const admin::SnapshotList& list,

@@ -81,9 +81,8 @@ Result<std::string> NbdReader::receive_bytes(std::size_t length) {
 
 template <typename Value>
 Result<Value> NbdReader::receive_value() {
-  return receive_bytes(sizeof(Value)).transform([](const std::string& bytes) {
-    return Buffer::copy_from(to_bytes(bytes)).take_value<Value>().value();
-  });
+  CATENA_ASSIGN_OR_RETURN(const std::string bytes, receive_bytes(sizeof(Value)));
+  return Buffer::copy_from(to_bytes(bytes)).take_value<Value>().value();
 }
 
 Result<int> NbdReader::send_option(nbd::Option option, const std::string& data) {

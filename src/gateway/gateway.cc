@@ -108,16 +108,18 @@ void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& 
 
 void Gateway::list_earlier_snapshots(const std::string& name, const proto::ClientIdentity& identity,
                                      ListCallback callback) {
-  const auto select_specs = [](const std::vector<SnapshotExport>& snapshots) {
+  const auto select_specs = [](const Result<std::vector<SnapshotExport>>& snapshots)
+      -> Result<std::vector<proto::VolumeSpec>> {
+    CATENA_RETURN_IF_ERROR(snapshots);
     std::vector<proto::VolumeSpec> specs;
-    std::transform(snapshots.begin(), snapshots.end() - 1, std::back_inserter(specs),
+    std::transform(snapshots->begin(), snapshots->end() - 1, std::back_inserter(specs),
                    std::mem_fn(&SnapshotExport::spec));
     return specs;
   };
   look_up_snapshot(name, identity, context_.loop.get_time() + kLookupTimeout,
                    [select_specs, callback = std::move(callback)](
                        const Result<std::vector<SnapshotExport>>& snapshots) mutable {
-                     callback(snapshots.transform(select_specs));
+                     callback(select_specs(snapshots));
                    });
 }
 

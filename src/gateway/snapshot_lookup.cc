@@ -92,16 +92,18 @@ void Gateway::look_up_snapshot(const std::string& name, const proto::ClientIdent
 
 void Gateway::find_snapshot(const std::string& name, const proto::ClientIdentity& identity,
                             TimePoint deadline, LookupCallback callback) {
-  look_up_snapshot(
-      name, identity, deadline,
-      [this, callback = std::move(callback)](
-          const Result<std::vector<SnapshotExport>>& snapshots) mutable {
-        if (snapshots) {
-          snapshot_exports_[snapshots->back().spec.id()] = {
-              context_.loop.get_time(), std::make_unique<SnapshotExport>(snapshots->back())};
-        }
-        callback(snapshots.transform([](const auto& list) { return list.back().spec; }));
-      });
+  look_up_snapshot(name, identity, deadline,
+                   [this, callback = std::move(callback)](
+                       const Result<std::vector<SnapshotExport>>& snapshots) mutable {
+                     if (!snapshots) {
+                       callback(std::unexpected(snapshots.error()));
+                       return;
+                     }
+                     snapshot_exports_[snapshots->back().spec.id()] = {
+                         context_.loop.get_time(),
+                         std::make_unique<SnapshotExport>(snapshots->back())};
+                     callback(snapshots->back().spec);
+                   });
 }
 
 }  // namespace catena

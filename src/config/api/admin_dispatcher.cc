@@ -77,8 +77,7 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
     case admin::Request::kListUsage:
       return list_usage(zone_, &zone_.guests);
     case admin::Request::kListTenants:
-      return answer_from_committed_state(zone_, request)
-          .transform(std::bind_front(add_snapshot_usage, std::cref(zone_.catalog)));
+      return add_snapshot_usage(zone_.catalog, answer_from_committed_state(zone_, request).value());
     case admin::Request::kGetSettings:
       return answer_from_committed_state(zone_, request);
     case admin::Request::kGetStatus:

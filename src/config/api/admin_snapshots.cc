@@ -92,15 +92,14 @@ admin::SnapshotInfo describe_snapshot(const Catalog& catalog, const Report& repo
 // Returns an operation that runs a job, and then calls `finish` until that returns a result.
 AdminOperation run_job(const AdminContext& context, const VolumeState& volume,
                        TableJobs::Planner planner, Finisher finish) {
-  const auto check_visibility = [&catalog = context.catalog, id = volume.id]() -> Status {
-    if (catalog.get_volume(id).volume().spec().is_hidden()) {
-      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
-    }
-    return {};
-  };
   auto job = context.snapshots.start_job(
-      volume.id, [check_visibility, planner = std::move(planner)](const Report& report) mutable {
-        return check_visibility().and_then([&] { return planner(report); });
+      volume.id,
+      [&catalog = context.catalog, id = volume.id,
+       planner = std::move(planner)](const Report& report) mutable -> TableJobs::Plan {
+        if (catalog.get_volume(id).volume().spec().is_hidden()) {
+          return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+        }
+        return planner(report);
       });
   return [&zone = context.zone, job = std::move(job), finish = std::move(finish),
           name = volume.record.volume().spec().name(),
@@ -129,8 +128,9 @@ AdminOperation run_job(
       [response, planner = std::move(planner)](const Report& report) mutable {
         return planner(report, *response);
       },
-      [response](const TableJobs::Job& job) {
-        return job.result.value().transform([&] { return *response; });
+      [response](const TableJobs::Job& job) -> AdminResult {
+        CATENA_RETURN_IF_ERROR(job.result.value());
+        return *response;
       });
 }
 
@@ -242,7 +242,8 @@ AdminOperation attempt_revert(const AdminContext& context, const VolumeState& vo
                         quote_text(name), describe_process(report.owner().process_id()),
                         describe_gateway(gateway, zone.gateways.find_host(gateway)));
     }
-    return result.transform([&] { return *response; });
+    CATENA_RETURN_IF_ERROR(result);
+    return *response;
   };
   return run_job(context, volume, RevertPlanner(context, request, response), finish);
 }

@@ -452,7 +452,8 @@ Result<AdminOperation> start_volume_deletion(const AdminContext& context,
                                         : std::unexpected(std::move(status.error()));
     }
     is_allowed = true;
-    while (!ids.empty() && zone.catalog.get_queue_length() < kMaxVolumesInProgress) {
+    while (!ids.empty() && zone.catalog.get_queue_length() < kMaxVolumesInProgress &&
+           context.snapshots.can_decide_deletion(ids.back())) {
       const VolumeState* volume = zone.find_volume(ids.back());
       ids.pop_back();
       if (volume != nullptr && !volume->record.volume().is_deleted()) {

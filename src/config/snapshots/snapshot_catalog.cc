@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "chain/snapshot_table.h"
 #include "config/chains/attachments.h"
+#include "config/chains/chain_planner.h"
 
 namespace catena::config {
 namespace {
@@ -120,6 +121,16 @@ Status SnapshotCatalog::check_slots(const ServerState& server) {
                       "{} holds its maximum number of replicas and snapshots", server.id);
   }
   return {};
+}
+
+bool SnapshotCatalog::can_decide_deletion(VolumeId id) const {
+  const VolumeState* volume = chains_.get_table().find_volume(id);
+  if (volume == nullptr || !may_have_unknown_clones()) {
+    return true;
+  }
+  return std::ranges::none_of(volume->record.volume().members(), [&](const proto::Member& member) {
+    return get_member_state(chains_.get_table(), *volume, member) == MemberState::kUnknown;
+  });
 }
 
 void SnapshotCatalog::delete_volume(VolumeId id) {

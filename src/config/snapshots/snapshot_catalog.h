@@ -40,6 +40,8 @@ class SnapshotCatalog {
   [[nodiscard]] bool is_removable(VolumeId id, std::uint64_t snapshot_id) const;
   // Fails if a member lacks the space or the replica slots for another snapshot.
   Status admit_snapshot(VolumeId id);
+  // Returns false while a server that has yet to register may report snapshots with unknown clones.
+  [[nodiscard]] bool can_decide_deletion(VolumeId id) const;
   // Deletes the volume, or hides it while clones may read its snapshots. A hidden volume keeps its
   // name until its members know that it is hidden.
   void delete_volume(VolumeId id);

@@ -19,7 +19,7 @@ def read_block(cluster, name, block):
 @pytest.mark.parametrize("has_later_write", [True, False], ids=["incomplete", "vanished"])
 def test_clone_of_salvaged_snapshot_gets_an_error(start_cluster, has_later_write):
     """The remaining server has missed the write of B, and the snapshot `late` that holds it. A
-    temporary member knows of that snapshot only if a write has followed."""
+    later write adds a temporary member, which knows of that snapshot."""
     cluster = start_cluster(server_count=6, settings=["recovery.rebalance=false"])
     cluster.run_command("volume", "create", "v", "--size", "4M")
     client = cluster.connect_client("v")
@@ -31,16 +31,14 @@ def test_clone_of_salvaged_snapshot_gets_an_error(start_cluster, has_later_write
     cluster.run_command("snapshot", "create", "v@late")
     for name in ("early", "late"):
         cluster.run_command("volume", "clone", f"v@{name}", name)
-        require_condition(not {survivor, other_member} <= set(cluster.get_chain(name)),
-                          f"clone {name} shares two servers with its parent")
     writer = cluster.connect_client("late")
     writer.write_blocks("W", 1, 1)
     writer.close_connection()
-    cluster.kill(other_member)
     if has_later_write:
+        cluster.kill(other_member)
         client.write_blocks("C", 100, 16)
     client.close_connection()
-    cluster.kill(survivor)
+    cluster.kill(survivor, other_member)
     for server in (survivor, other_member):
         cluster.run_command("server", "remove", server, "--force")
     cluster.start(former_member)

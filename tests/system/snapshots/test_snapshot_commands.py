@@ -131,7 +131,7 @@ def test_snapshots_count_against_the_quota(make_cluster: Callable[..., Cluster])
     assert api.send("PUT", "/v1/tenants/acme", {"quota_bytes": 3 * MIB + MIB // 2}).status == 200
     cluster.create_volume("v", "2M", "--tenant", "acme")
     write_data(cluster, "v", os.urandom(MIB))
-    key = {"Idempotency-Key": "nightly"}
+    key = {"Catena-Idempotency-Key": "nightly"}
     created = api.send("POST", "/v1/volumes/v/snapshots", {"snapshot": "a"}, headers=key)
     assert (created.status, created.parse_json()["used_bytes"]) == (200, MIB)
     assert api.send("POST", "/v1/volumes/v/snapshots", {"snapshot": "a"}, headers=key).status == 200

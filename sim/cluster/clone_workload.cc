@@ -101,13 +101,24 @@ void CloneWorkload::create_volume(const std::string& name, std::uint64_t sector_
   });
 }
 
+bool CloneWorkload::finish_creation(const std::string& name,
+                                    const Result<admin::Response>& response) {
+  // The servers' replica slots can run out, since a snapshot takes some too.
+  if (has_error(response, ErrorCode::kNoSpace)) {
+    count_probe("sim.clone_step_refused");
+    views_.erase(name);
+    return true;
+  }
+  return response.has_value();
+}
+
 void CloneWorkload::create_snapshot(const std::string& name) {
   queue_step([=, this] {
     views_[name] = views_.at(parse_snapshot_name(name).volume);
     snapshot_order_.push_back(name);
     run_request(
         fmt::format("create_snapshot {{ {} request_id: {} }}", format_names(name), ++counter_),
-        &Result<admin::Response>::has_value);
+        std::bind_front(&CloneWorkload::finish_creation, this, name));
   });
 }
 
@@ -119,7 +130,7 @@ void CloneWorkload::clone_snapshot(const std::string& snapshot, const std::strin
     run_request(fmt::format("clone_volume {{ {} new_name: '{}' size_bytes: {} request_id: {} }}",
                             format_names(snapshot), name, sector_count * kSectorSize,
                             kFirstRequestId + ++counter_),
-                &Result<admin::Response>::has_value);
+                std::bind_front(&CloneWorkload::finish_creation, this, name));
   });
 }
 

@@ -72,6 +72,8 @@ class CloneWorkload {
   // Repeats the request until `is_final` accepts its result, and then finishes the step.
   void run_request(const std::string& text,
                    std::function<bool(const Result<admin::Response>&)> is_final);
+  // Returns whether `response` is final.
+  bool finish_creation(const std::string& name, const Result<admin::Response>& response);
   void erase_views(const std::function<bool(const std::string&)>& is_selected);
 
   Node& draw_gateway();

@@ -139,7 +139,7 @@ void add_flatten_command(CLI::App& group) {
 }  // namespace
 
 Result<SnapshotName> parse_snapshot_argument(const std::string& text) {
-  const SnapshotName name = parse_snapshot_name(text);
+  SnapshotName name = parse_snapshot_name(text);
   if (name.volume.empty() || name.snapshot.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "invalid snapshot {}: expected VOLUME@NAME",
                       quote_text(text));

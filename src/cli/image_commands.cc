@@ -47,7 +47,7 @@ struct ImageOptions {
 
 Result<NbdServer> find_server(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const GatewayEndpoint gateway, find_gateway(cluster, options.gateway));
-  CATENA_ASSIGN_OR_RETURN(const NbdServer server, get_local_server(gateway));
+  CATENA_ASSIGN_OR_RETURN(NbdServer server, get_local_server(gateway));
   if (!server.socket_path.empty() && access(server.socket_path.c_str(), W_OK) != 0) {
     return make_system_error(
         fmt::format("cannot use the socket '{}' of {}", server.socket_path, gateway.id));

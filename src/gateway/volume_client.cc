@@ -91,7 +91,8 @@ void VolumeClient::add_spec_callback(const std::shared_ptr<Callback>& callback) 
 
 void VolumeClient::submit_internal_request(GuestRequest request) {
   if (internal_ == nullptr) {
-    internal_.reset(new InternalRequests{.fill_window = WriteWindow(context_, record_, *this)});
+    RequestWindow::Handler& handler = *this;
+    internal_ = std::make_unique<InternalRequests>(context_, record_, handler);
     internal_->fill_window.resume(LogIndex{1});  // A fill needs no acquisition.
   }
   request.is_probe = true;

@@ -158,6 +158,10 @@ class VolumeClient final : private ClientSession::Handler {
   ClientTable clients_;
 
   struct InternalRequests {
+    InternalRequests(GatewayContext& context, const proto::Volume& volume,
+                     RequestWindow::Handler& handler)
+        : fill_window(context, volume, handler) {}
+
     GuestRequestList prepaid_reads;  // They do not wait behind reads that the rate limits hold.
     GuestRequestList fills;
     WriteWindow fill_window;

@@ -124,7 +124,7 @@ class SnapshotTest : public testing::Test {
     return chain_.get_store(server).get_used_blocks(ScriptedChain::kVolume);
   }
 
-  ScriptedChain chain_{4};
+  ScriptedChain chain_{4, /*max_replica_count=*/512};
 };
 
 TEST_F(SnapshotTest, EveryMemberServesEachViewAfterARestart) {

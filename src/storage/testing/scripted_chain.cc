@@ -16,10 +16,6 @@ std::string get_address(std::uint32_t server) {
   return format_node_id(ScriptedChain::get_node(server));
 }
 
-StoreGeometry get_geometry() {
-  return StoreGeometry::for_test(ScriptedChain::kCapacityBlocks, 512);
-}
-
 }  // namespace
 
 void ScriptedChain::Mailbox::handle_message(NodeId sender, Lane /*lane*/, MessageType type,
@@ -27,12 +23,14 @@ void ScriptedChain::Mailbox::handle_message(NodeId sender, Lane /*lane*/, Messag
   messages[{sender, type}].push_back(std::move(body));
 }
 
-ScriptedChain::ScriptedChain(std::uint32_t server_count)
-    : leader_(network_, kLeader, "leader"), gateway_(network_, kGateway) {
+ScriptedChain::ScriptedChain(std::uint32_t server_count, std::uint64_t max_replica_count)
+    : geometry_(StoreGeometry::for_test(kCapacityBlocks, 512, max_replica_count)),
+      leader_(network_, kLeader, "leader"),
+      gateway_(network_, kGateway) {
   leader_.get_transport().set_handler(&mailbox_);
   gateway_.get_transport().set_handler(&mailbox_);
   for (std::uint32_t server = 0; server < server_count; ++server) {
-    servers_.emplace(server, Server{DiskImage(get_geometry().get_disk_size())});
+    servers_.emplace(server, Server{DiskImage(geometry_.get_disk_size())});
     leader_.get_transport().set_address(get_node(server), get_address(server));
     gateway_.get_transport().set_address(get_node(server), get_address(server));
     start(server, true);
@@ -46,8 +44,7 @@ void ScriptedChain::start(std::uint32_t server, bool should_format) {
   state.disk = std::make_unique<MemoryDisk>(loop, state.image);
   const StoreIdentity identity{1, get_node(server)};
   if (should_format) {
-    format_store(loop, *state.disk, identity, get_geometry(),
-                 [](Status status) { status.value(); });
+    format_store(loop, *state.disk, identity, geometry_, [](Status status) { status.value(); });
     world_.run_for(10ms);
   }
   open_store(loop, *state.disk, identity, {}, [&state](Result<std::unique_ptr<Store>> store) {

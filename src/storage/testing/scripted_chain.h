@@ -25,7 +25,7 @@ class ScriptedChain {
   static constexpr std::uint64_t kCapacityBlocks = 1000;
   static constexpr std::uint64_t kSessionToken = 77;
 
-  explicit ScriptedChain(std::uint32_t server_count);
+  explicit ScriptedChain(std::uint32_t server_count, std::uint64_t max_replica_count = 16);
 
   sim::World& get_world() { return world_; }
   sim::Network& get_network() { return network_; }
@@ -134,6 +134,7 @@ class ScriptedChain {
       std::uint32_t server, const std::function<bool(const proto::ServerReports&)>& is_expected);
   void prepare(const std::vector<std::uint32_t>& members, Epoch previous_epoch);
 
+  StoreGeometry geometry_;
   sim::World world_{1};
   sim::Network network_{world_};
   Mailbox mailbox_;

@@ -22,6 +22,7 @@ namespace {
 
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
+constexpr std::uint64_t kSlotCountWithSnapshots = 256;
 constexpr std::uint64_t kReserveCheckInterval = 32;  // In seeds.
 constexpr Duration kFailoverTimeout = 20s;
 // The timeouts of a first access and of a silent owner, on a clock that is 5% slow.
@@ -42,6 +43,7 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
                                 ? kSmallCapacityBlocks
                                 : kLargeCapacityBlocks;
   options.log_blocks = random.draw_choice({16, 64, 256});
+  options.slot_count = random.draw_choice({options.slot_count, kSlotCountWithSnapshots});
   options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
                    .max_page_entries = random.draw_choice({8U, 0U}),
                    .max_inline_blocks = random.draw_choice({0U, 2U, 8U}),
@@ -114,8 +116,7 @@ class SeedRun {
       check_old_disks(cluster_, workload_);
     }
     create_volumes();
-    has_snapshots_ = random_.draw_chance(0.5);
-    if (has_snapshots_ && !is_space_scarce()) {
+    if (has_snapshots() && !is_space_scarce()) {
       create_early_snapshots();
     }
     // It comes first, because a connection may close seconds after an earlier fault has ended.
@@ -156,6 +157,10 @@ class SeedRun {
  private:
   [[nodiscard]] bool is_space_scarce() const {
     return cluster_.get_options().capacity_blocks == kSmallCapacityBlocks;
+  }
+
+  [[nodiscard]] bool has_snapshots() const {
+    return cluster_.get_options().slot_count == kSlotCountWithSnapshots;
   }
 
   void wait_for_servers() {
@@ -363,7 +368,7 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
-    if (has_snapshots_) {
+    if (has_snapshots()) {
       snapshots_.start(duration / random_.draw_choice({10, 30, 100}), may_destroy_data);
     }
     Duration upgrade_time =
@@ -497,7 +502,6 @@ class SeedRun {
   Cluster cluster_;
   Workload workload_{cluster_};
   SnapshotUser snapshots_{cluster_, workload_};
-  bool has_snapshots_ = false;
   FaultInjector injector_{cluster_, workload_};
 };
 

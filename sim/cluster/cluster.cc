@@ -12,12 +12,11 @@ namespace {
 constexpr std::uint64_t kClusterId = 1;
 constexpr std::uint64_t kWithheldBlocks = 1024;  // The smallest share of a production store.
 constexpr std::uint64_t kPageBlocks = 512;
-constexpr std::uint64_t kMaxReplicaCount = 32;
 
-StoreGeometry make_geometry(std::uint64_t capacity_blocks, std::uint64_t log_blocks) {
+StoreGeometry make_geometry(std::uint64_t capacity_blocks, const ClusterOptions& options) {
   StoreGeometry geometry =
-      StoreGeometry::for_test(capacity_blocks, kWithheldBlocks, kMaxReplicaCount);
-  geometry.log_blocks = log_blocks;
+      StoreGeometry::for_test(capacity_blocks, kWithheldBlocks, options.slot_count);
+  geometry.log_blocks = options.log_blocks;
   geometry.page_blocks = kPageBlocks;
   return geometry;
 }
@@ -80,7 +79,7 @@ void Cluster::add_nodes(Role role, std::uint32_t count, std::uint64_t capacity_b
       node.address =
           fmt::format("host-{}:{}", get_number(id) / options_.servers_per_host, get_number(id));
     }
-    node.geometry = make_geometry(capacity_blocks, options_.log_blocks);
+    node.geometry = make_geometry(capacity_blocks, options_);
     node.image = DiskImage(node.geometry.get_disk_size());
     node.disk_faults.max_latency = options_.maximum_disk_latency;
   }

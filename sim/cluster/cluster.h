@@ -31,6 +31,7 @@ struct ClusterOptions {
   std::uint32_t config_count = 3;
   std::uint64_t capacity_blocks = 2048;
   std::uint64_t log_blocks = 64;
+  std::uint64_t slot_count = 32;  // Of each store, for replicas and snapshots.
   StoreOptions store;
   Duration lease_duration = StorageOptions().lease_duration;
   double forward_after_sync_share = 0;  // Of the storage processes.

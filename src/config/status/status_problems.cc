@@ -12,6 +12,7 @@
 #include "config/status/damage_report.h"
 #include "config/status/guest_problems.h"
 #include "config/status/server_problems.h"
+#include "config/status/snapshot_problems.h"
 
 namespace catena::config {
 namespace {
@@ -229,6 +230,9 @@ void add_volume_problems(const ZoneView& zone, Problems& problems) {
   for (const Advice& advice : zone.scheduler.list_space_problems(kMaxProblemsPerKind)) {
     problems.push_back(make_problem("space", Severity::kWarning, {advice.reason, advice.command},
                                     advice.volume_id));
+  }
+  if (std::optional<Problem> problem = find_snapshot_space_problem(zone)) {
+    problems.push_back(std::move(*problem));
   }
   for (const BlockedVolume& blocked : zone.scheduler.list_blocked_volumes(kMaxProblemsPerKind)) {
     problems.push_back(make_problem(

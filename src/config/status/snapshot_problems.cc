@@ -1,0 +1,75 @@
+#include "config/status/snapshot_problems.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "base/units.h"
+
+namespace catena::config {
+namespace {
+
+constexpr double kMinUsedShare = 0.8;
+constexpr double kMinSnapshotShare = 0.05;
+// Each costs a pass over its replicas, and a whole zone may be above kMinUsedShare.
+constexpr std::size_t kMaxExaminedServerCount = 32;
+
+// No server knows which blocks a later write has replaced, so this counts each such write.
+std::uint64_t estimate_snapshot_bytes(const ZoneView& zone, VolumeId id) {
+  const proto::SnapshotSummary& summary = zone.catalog.get_snapshots().get_summary(id);
+  return std::min(summary.snapshot_bytes(), summary.later_bytes());
+}
+
+double get_capacity_share(const ServerState& server, std::uint64_t byte_count) {
+  return static_cast<double>(byte_count) /
+         static_cast<double>(std::max<std::uint64_t>(server.heartbeat.space().capacity_bytes(), 1));
+}
+
+double get_used_share(const ServerState* server) {
+  return get_capacity_share(*server, server->heartbeat.space().used_bytes());
+}
+
+}  // namespace
+
+std::optional<Problem> find_snapshot_space_problem(const ZoneView& zone) {
+  std::vector<const ServerState*> servers;
+  for (const auto& [id, record] : zone.committed.get_servers()) {
+    if (const ServerState* server = &zone.get_server(id);
+        server->liveness == Liveness::kReachable && get_used_share(server) >= kMinUsedShare) {
+      servers.push_back(server);
+    }
+  }
+  std::ranges::stable_sort(servers, std::greater(), get_used_share);
+  Problem problem{.kind = "snapshot_space"};
+  std::set<std::pair<std::uint64_t, VolumeId>, std::greater<>> volumes;  // By their bytes.
+  for (const ServerState* server : servers | std::views::take(kMaxExaminedServerCount)) {
+    std::vector<std::pair<std::uint64_t, VolumeId>> holders;
+    std::uint64_t total_bytes = 0;
+    for (const VolumeId id : zone.chains.get_inventory(server->id).volumes) {
+      if (const std::uint64_t byte_count = estimate_snapshot_bytes(zone, id); byte_count != 0) {
+        holders.emplace_back(byte_count, id);
+        total_bytes += byte_count;
+      }
+    }
+    if (get_capacity_share(*server, total_bytes) >= kMinSnapshotShare) {
+      problem.nodes.push_back(server->id);
+      volumes.insert(holders.begin(), holders.end());
+    }
+  }
+  if (volumes.empty()) {
+    return std::nullopt;
+  }
+  std::ranges::copy(volumes | std::views::values, std::back_inserter(problem.volumes));
+  const std::string& name = zone.get_volume(problem.volumes.front()).record.volume().spec().name();
+  problem.reason = fmt::format(
+      "snapshots are filling {}, up to {:.0f}% so far; those of volume {} hold about {} on each copy",
+      format_nodes(problem.nodes), 100 * get_used_share(&zone.get_server(problem.nodes.front())),
+      quote_text(name), format_size(volumes.begin()->first));
+  problem.action =
+      "Delete snapshots or add servers. On a full server, even an overwrite fails if a snapshot "
+      "has the block";
+  problem.command = fmt::format("catena snapshot list {}", name);
+  return problem;
+}
+
+}  // namespace catena::config

@@ -310,6 +310,7 @@ void DiskStore::append(VolumeId volume, const Record& record) {
   const Demand demand{true, true, block_count,
                       sizeof(StoredRecordHeader) + (block_count * sizeof(StoredBlock))};
   scheduler_.record_request(volume, block_count);
+  merger_.record_guest_request();
   waiting_blocks_ += block_count;
   waiting_record_bytes_ += get_record_entry_size(block_count);
   submit(volume, demand, [this, volume, record] {
@@ -411,6 +412,7 @@ void DiskStore::read(VolumeId volume, LogIndex view_index, Interval range,
   CATENA_CHECK(range.end - range.begin <= kMaxTransferBlockCount, "volume={} begin={} end={}",
                volume, range.begin, range.end);
   scheduler_.record_request(volume, range.end - range.begin);
+  merger_.record_guest_request();
   submit_query(volume, std::move(completion), [=, this](const auto& layers, auto done) {
     reader_.read(layers, view_index, range, std::move(done));
   });

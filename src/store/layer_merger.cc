@@ -13,6 +13,9 @@ constexpr std::size_t kStepPageCount = 8;
 // Moved entries that may wait for their pages in the lowest map.
 constexpr std::size_t kMaxWaitingEntryCount = 1024;
 constexpr Duration kRetryDelay = 1s;
+// See journal/design/snapshot-merge-pacing.md.
+const Duration kPausePerEntry = 1us * (getenv("PAUSE") ? atoi(getenv("PAUSE")) : 100);
+constexpr Duration kGuestActivityWindow = 100ms;
 
 // Returns each sequence of entries between lost ones, after a hole that erases it from its map.
 std::vector<MapEntry> plan_move(std::span<const MapEntry> entries) {
@@ -48,7 +51,7 @@ void LayerMerger::add_replica(const std::shared_ptr<LayerStack>& layers) {
 }
 
 bool LayerMerger::make_progress() {
-  if (tasks_.empty() || is_fetching_ || !state_.maps.can_merge()) {
+  if (tasks_.empty() || is_fetching_ || is_paused_ || !state_.maps.can_merge()) {
     return false;
   }
   const std::uint64_t used_blocks = state_.maps.get_used_blocks();
@@ -142,7 +145,24 @@ LayerMerger::Outcome LayerMerger::move_next_entries(Task& task, BlockMap& source
   layers.move_entries(source, plan);
   checkpoints_.add_replay_work(plan.size());
   journal_.finish_mutation();
+  pause_for_guests(plan.size());
   return Outcome::kAdvanced;
+}
+
+void LayerMerger::pause_for_guests(std::size_t entry_count) {
+  const TimePoint now = state_.io.get_loop().get_time();
+  if (std::exchange(has_guest_request_, false)) {
+    guest_request_time_ = now;
+  }
+  is_paused_ = now < guest_request_time_ + kGuestActivityWindow &&
+               !state_.maps.get_policy().is_nearly_full(state_.maps.get_used_blocks());
+  if (is_paused_) {
+    count_probe("store.layer_merge_paused");
+    state_.io.start_timer(kPausePerEntry * entry_count, [this] {
+      is_paused_ = false;
+      state_.io.request_progress();
+    });
+  }
 }
 
 // A lost entry may have made an install skip its block, so the lowest map must not show through.

@@ -14,6 +14,8 @@ namespace catena {
 // into the lowest map of its layer, which releases what they replace, and then removes that map.
 // Every step is logged. It copies no data, so it needs no free block.
 //
+// While guests use the store, it pauses after each step, unless the store is nearly full.
+//
 // Lost entries stay, because the blocks that they hide let a repair proceed without free space. The
 // merge of such a map ends when they are repaired or overwritten.
 class LayerMerger {
@@ -26,6 +28,7 @@ class LayerMerger {
   // Runs at most one step, and returns whether it has freed blocks. A replica keeps its turn until
   // it has used the pages of one fetch.
   bool make_progress();
+  void record_guest_request() { has_guest_request_ = true; }
 
  private:
   struct Task {
@@ -37,6 +40,7 @@ class LayerMerger {
   enum class Outcome : std::uint8_t { kAdvanced, kYielded, kWaiting, kBlocked, kFinished };
 
   void end_turn(Outcome outcome);
+  void pause_for_guests(std::size_t entry_count);
   Outcome run_step(Task& task);
   Outcome move_next_entries(Task& task, BlockMap& source);
   Outcome finish_map(Task& task, BlockMap& source);
@@ -49,6 +53,9 @@ class LayerMerger {
   absl::flat_hash_set<const LayerStack*> merging_replicas_;  // Also those that wait for a timer.
   PageCache::Pins pins_;
   bool is_fetching_ = false;
+  bool is_paused_ = false;
+  bool has_guest_request_ = false;  // Since the last step.
+  TimePoint guest_request_time_ = TimePoint::min();  // Of the last step that found one.
   bool has_turn_advanced_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "config/common/admin_operation.h"
 
 namespace catena::config {
 namespace {
@@ -62,7 +63,8 @@ std::optional<Problem> find_snapshot_space_problem(const ZoneView& zone) {
   std::ranges::copy(volumes | std::views::values, std::back_inserter(problem.volumes));
   const std::string& name = zone.get_volume(problem.volumes.front()).record.volume().spec().name();
   problem.reason = fmt::format(
-      "snapshots are filling {}, up to {:.0f}% so far; those of volume {} hold about {} on each copy",
+      "snapshots are filling {}, up to {:.0f}% so far; those of volume {} hold about {} on each "
+      "copy",
       format_nodes(problem.nodes), 100 * get_used_share(&zone.get_server(problem.nodes.front())),
       quote_text(name), format_size(volumes.begin()->first));
   problem.action =

@@ -47,6 +47,7 @@ nlohmann::ordered_json describe_store(const std::filesystem::path& path,
   for (const ReplicaReport& replica : report.replicas) {
     replicas.push_back({{"volume_id", std::uint64_t{replica.volume}},
                         {"commit_index", std::uint64_t{replica.commit_index}},
+                        {"snapshot_count", replica.snapshot_count},
                         {"used_blocks", replica.used_blocks},
                         {"uncommitted_blocks", replica.uncommitted_blocks},
                         {"damaged_blocks", replica.damaged_blocks},

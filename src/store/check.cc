@@ -194,6 +194,7 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
     ReplicaReport& replica = replicas_[stored.layers->get_volume()];
     replica.volume = stored.layers->get_volume();
     replica.commit_index = stored.commit_index;
+    replica.snapshot_count = stored.layers->get_layout().snapshot_indexes.size();
     report_.used_blocks += replica.used_blocks;
     report_.damaged_blocks += replica.damaged_blocks;
     report_.damaged_pages += replica.damaged_pages;

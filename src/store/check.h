@@ -10,6 +10,7 @@ namespace catena {
 struct ReplicaReport {
   VolumeId volume = 0;
   LogIndex commit_index = 0;
+  std::uint64_t snapshot_count = 0;
   std::uint64_t used_blocks = 0;  // Without those that a pending merge of layers will free.
   std::uint64_t uncommitted_blocks = 0;
   std::uint64_t damaged_blocks = 0;  // Committed blocks that fail their checksum.

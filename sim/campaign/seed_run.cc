@@ -13,6 +13,7 @@
 #include "sim/campaign/reserve_check.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
+#include "sim/cluster/clone_workload.h"
 #include "sim/cluster/convergence.h"
 #include "sim/cluster/snapshot_user.h"
 #include "sim/cluster/space_oracle.h"
@@ -109,7 +110,7 @@ class SeedRun {
     if (!has_overload && !is_space_scarce() && cluster_.get_options().server_count > kCopyCount &&
         cluster_.get_options().initial_format == kMaxFormat && random_.draw_chance(0.1)) {
       using enum RollbackKind;
-      run_operator_rollback(cluster_, workload_,
+      run_operator_rollback(cluster_, workload_, has_snapshots() ? &snapshots_ : nullptr,
                             random_.draw_choice({kConfirm, kLoneWitness, kForcedRebuild,
                                                  kSalvageOldCopy, kSalvageMerged}));
     } else if (!has_overload && !is_space_scarce() && random_.draw_chance(0.15)) {
@@ -149,6 +150,7 @@ class SeedRun {
     if (random_.draw_chance(0.05)) {
       check_rebuild(random_.draw_chance(0.7) ? backup : MetadataBatch());
     }
+    clones_.delete_all_volumes();
     get_probe_counts()["sim.operations"] += workload_.get_success_count();
     get_probe_counts()["sim.virtual_seconds"] += world_.get_time() / 1s;
     return cluster_.get_digest();
@@ -368,7 +370,13 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
+<<<<<<< HEAD
     if (has_snapshots()) {
+=======
+    clones_.set_random_steps(!is_space_scarce() && cluster_.is_format_3_enabled() &&
+                             random_.draw_chance(0.3));
+    if (has_snapshots_) {
+>>>>>>> origin/clones
       snapshots_.start(duration / random_.draw_choice({10, 30, 100}), may_destroy_data);
     }
     Duration upgrade_time =
@@ -386,6 +394,7 @@ class SeedRun {
     }
     get_probe_counts()["sim.operations_under_faults"] += workload_.get_success_count();
     snapshots_.stop();
+    clones_.set_random_steps(false);
     injector_.stop();
   }
 
@@ -439,6 +448,7 @@ class SeedRun {
 
   void check_healed_cluster() {
     snapshots_.wait_until_idle();
+    clones_.wait_until_idle();
     if (is_space_scarce()) {
       snapshots_.read_snapshots();
       snapshots_.delete_snapshots();
@@ -452,6 +462,7 @@ class SeedRun {
       check_spread();
     }
     workload_.read_volumes();
+    clones_.verify_all_views();
     snapshots_.read_snapshots();
     check_healed_stores(cluster_);
   }
@@ -502,6 +513,11 @@ class SeedRun {
   Cluster cluster_;
   Workload workload_{cluster_};
   SnapshotUser snapshots_{cluster_, workload_};
+<<<<<<< HEAD
+=======
+  bool has_snapshots_ = false;
+  CloneWorkload clones_{cluster_};
+>>>>>>> origin/clones
   FaultInjector injector_{cluster_, workload_};
 };
 

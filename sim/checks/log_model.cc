@@ -29,6 +29,9 @@ RecordEffect summarize_effect(const Record& record) {
 }
 
 void LogModel::apply_record(LogIndex index, const RecordEffect& effect) {
+  if (is_exact && index <= last_index_) {
+    return;
+  }
   last_index_ = index;
   if (effect.change) {
     apply_change(index, *effect.change);

@@ -28,16 +28,14 @@ SnapshotUser::SnapshotUser(Cluster& cluster, Workload& workload)
       workload_(workload),
       random_(cluster.get_world().get_random()),
       timer_(cluster.get_world().get_loop()) {
-  workload.set_gateway_observer([this](Node& gateway, bool is_running) {
+  cluster.add_gateway_observer(lifetime_.guard([this](Node& gateway, bool is_running) {
     for (SnapshotReader& reader : readers_) {
       if (reader.get_gateway() == gateway.id) {
         is_running ? reader.connect() : reader.disconnect();
       }
     }
-  });
+  }));
 }
-
-SnapshotUser::~SnapshotUser() { workload_.set_gateway_observer(nullptr); }
 
 void SnapshotUser::start(Duration mean_interval, bool may_change) {
   timer_.start(random_.draw_duration(0ns, 2 * mean_interval), [=, this] {
@@ -173,6 +171,7 @@ void SnapshotUser::create_snapshots() {
 
 void SnapshotUser::read_snapshots() {
   for (GuestVolume* volume : list_volumes()) {
+    check_listing(*volume);
     for (const std::uint64_t id : list_snapshots(*volume)) {
       read_snapshot(*volume, id);
     }
@@ -191,6 +190,17 @@ void SnapshotUser::delete_snapshots() {
       wait_until_idle();
     }
   }
+}
+
+void SnapshotUser::check_listing(const GuestVolume& volume) {
+  if (get_model(volume).get_snapshots().empty()) {
+    return;
+  }
+  const auto response = execute_admin_request(
+      cluster_, parse_admin_request(fmt::format("list_snapshots {{ name: '{}' }}", volume.name)));
+  require(!response || std::ranges::equal(response->snapshot_list().snapshots(),
+                                          list_snapshots(volume), {}, &admin::SnapshotInfo::id),
+          "snapshot: the list of {} differs from its log", volume.name);
 }
 
 std::vector<GuestVolume*> SnapshotUser::list_volumes() const {

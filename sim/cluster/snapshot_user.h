@@ -16,7 +16,6 @@ class SnapshotUser {
   SnapshotUser(Cluster& cluster, Workload& workload);
   SnapshotUser(const SnapshotUser&) = delete;
   SnapshotUser& operator=(const SnapshotUser&) = delete;
-  ~SnapshotUser();
 
   // Starts random actions until stop. Without `may_change`, it only reads.
   void start(Duration mean_interval, bool may_change);
@@ -40,6 +39,7 @@ class SnapshotUser {
  private:
   [[nodiscard]] std::vector<GuestVolume*> list_volumes() const;
   [[nodiscard]] LogModel& get_model(const GuestVolume& volume) const;
+  void check_listing(const GuestVolume& volume);
   void start_random_action(bool may_change);
   void submit_command(GuestVolume& volume, const std::string& text, AdminCompletion completion);
 
@@ -47,6 +47,7 @@ class SnapshotUser {
   Workload& workload_;
   Random& random_;
   Timer timer_;
+  Lifetime lifetime_;
   std::uint64_t creation_count_ = 0;
   std::multiset<VolumeId> pending_volumes_;  // Once for each command.
   std::list<SnapshotReader> readers_;

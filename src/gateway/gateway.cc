@@ -45,8 +45,8 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
                [this](const proto::HealthReport& report) { config_.report_health(report); }),
       context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this, options.shard_count),
-      parents_(std::make_unique<ParentReaders>(
-          loop, context_.zeroes, std::bind_front(&Gateway::get_client_by_id, this))),
+      parents_(std::make_unique<ParentReaders>(loop, context_.zeroes,
+                                               std::bind_front(&Gateway::get_client_by_id, this))),
       progress_timer_(loop),
       eviction_timer_(loop),
       connection_timer_(loop) {
@@ -108,16 +108,18 @@ void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& 
 
 void Gateway::list_earlier_snapshots(const std::string& name, const proto::ClientIdentity& identity,
                                      ListCallback callback) {
-  const auto select_specs = [](const std::vector<SnapshotExport>& snapshots) {
+  const auto select_specs = [](const Result<std::vector<SnapshotExport>>& snapshots)
+      -> Result<std::vector<proto::VolumeSpec>> {
+    CATENA_RETURN_IF_ERROR(snapshots);
     std::vector<proto::VolumeSpec> specs;
-    std::transform(snapshots.begin(), snapshots.end() - 1, std::back_inserter(specs),
+    std::transform(snapshots->begin(), snapshots->end() - 1, std::back_inserter(specs),
                    std::mem_fn(&SnapshotExport::spec));
     return specs;
   };
   look_up_snapshot(name, identity, context_.loop.get_time() + kLookupTimeout,
                    [select_specs, callback = std::move(callback)](
                        const Result<std::vector<SnapshotExport>>& snapshots) mutable {
-                     callback(snapshots.transform(select_specs));
+                     callback(select_specs(snapshots));
                    });
 }
 

@@ -92,16 +92,14 @@ admin::SnapshotInfo describe_snapshot(const Catalog& catalog, const Report& repo
 // Returns an operation that runs a job, and then calls `finish` until that returns a result.
 AdminOperation run_job(const AdminContext& context, const VolumeState& volume,
                        TableJobs::Planner planner, Finisher finish) {
-  const auto check_visibility = [&catalog = context.catalog, id = volume.id]() -> Status {
-    if (catalog.get_volume(id).volume().spec().is_hidden()) {
-      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
-    }
-    return {};
-  };
   auto job = context.snapshots.start_job(
       volume.id,
-      [check_visibility, planner = std::move(planner)](const Report& report) mutable {
-        return check_visibility().and_then([&] { return planner(report); });
+      [&catalog = context.catalog, id = volume.id,
+       planner = std::move(planner)](const Report& report) mutable -> TableJobs::Plan {
+        if (catalog.get_volume(id).volume().spec().is_hidden()) {
+          return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+        }
+        return planner(report);
       });
   return [&zone = context.zone, job = std::move(job), finish = std::move(finish),
           name = volume.record.volume().spec().name(),
@@ -114,10 +112,9 @@ AdminOperation run_job(const AdminContext& context, const VolumeState& volume,
       return std::nullopt;
     }
     const bool has_sent_change = job->has_sent_change;
-    return make_error(
-        has_sent_change ? ErrorCode::kTimeout : ErrorCode::kFailedPrecondition,
-        "the chain of volume {0} does not answer{1}; see `catena volume explain {0}`", name,
-        has_sent_change ? ", and may have applied the change" : "");
+    return make_error(has_sent_change ? ErrorCode::kTimeout : ErrorCode::kFailedPrecondition,
+                      "the chain of volume {0} does not answer{1}; see `catena volume explain {0}`",
+                      name, has_sent_change ? ", and may have applied the change" : "");
   };
 }
 
@@ -131,8 +128,9 @@ AdminOperation run_job(
       [response, planner = std::move(planner)](const Report& report) mutable {
         return planner(report, *response);
       },
-      [response](const TableJobs::Job& job) {
-        return job.result.value().transform([&] { return *response; });
+      [response](const TableJobs::Job& job) -> AdminResult {
+        CATENA_RETURN_IF_ERROR(job.result.value());
+        return *response;
       });
 }
 
@@ -244,7 +242,8 @@ AdminOperation attempt_revert(const AdminContext& context, const VolumeState& vo
                         quote_text(name), describe_process(report.owner().process_id()),
                         describe_gateway(gateway, zone.gateways.find_host(gateway)));
     }
-    return result.transform([&] { return *response; });
+    CATENA_RETURN_IF_ERROR(result);
+    return *response;
   };
   return run_job(context, volume, RevertPlanner(context, request, response), finish);
 }
@@ -367,29 +366,29 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
                       "volume {0} is read-only; run `catena volume update {0} --read-write` first",
                       request.name());
   }
-  return [&context, &zone, request, id = volume->id, is_owned = std::make_shared<bool>(),
-          attempt = AdminOperation(), retry_time = zone.get_time(),
-          deadline =
-              zone.get_time() + kOwnerReleaseTimeout]() mutable -> std::optional<AdminResult> {
-    if (!attempt) {
-      const VolumeState* current = zone.find_volume(id);
-      if (current == nullptr) {
-        return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
-      }
-      if (zone.get_time() < retry_time) {
-        return std::nullopt;
-      }
-      *is_owned = false;
-      attempt = attempt_revert(context, *current, request, is_owned);
-    }
-    std::optional<AdminResult> result = attempt();
-    if (result && *is_owned && zone.get_time() < deadline) {
-      attempt = nullptr;
-      retry_time = zone.get_time() + kRevertRetryDelay;
-      return std::nullopt;
-    }
-    return result;
-  };
+  return
+      [&context, &zone, request, id = volume->id, is_owned = std::make_shared<bool>(),
+       attempt = AdminOperation(), retry_time = zone.get_time(),
+       deadline = zone.get_time() + kOwnerReleaseTimeout]() mutable -> std::optional<AdminResult> {
+        if (!attempt) {
+          const VolumeState* current = zone.find_volume(id);
+          if (current == nullptr) {
+            return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+          }
+          if (zone.get_time() < retry_time) {
+            return std::nullopt;
+          }
+          *is_owned = false;
+          attempt = attempt_revert(context, *current, request, is_owned);
+        }
+        std::optional<AdminResult> result = attempt();
+        if (result && *is_owned && zone.get_time() < deadline) {
+          attempt = nullptr;
+          retry_time = zone.get_time() + kRevertRetryDelay;
+          return std::nullopt;
+        }
+        return result;
+      };
 }
 
 Result<AdminOperation> start_volume_cloning(const AdminContext& context,

@@ -19,7 +19,8 @@ constexpr Duration kRetryInterval = 500ms;
 
 class OperatorRollback {
  public:
-  OperatorRollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots) : cluster_(cluster), workload_(workload), snapshots_(snapshots) {
+  OperatorRollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots)
+      : cluster_(cluster), workload_(workload), snapshots_(snapshots) {
     workload_.create_volume(kBlockCount, {cluster_.list_nodes(Role::kGateway).front()},
                             {.restart_share = 0.3});
     workload_.wait_until_idle("liveness of volume creation");
@@ -300,7 +301,8 @@ class OperatorRollback {
 
 }  // namespace
 
-void run_operator_rollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots, RollbackKind kind) {
+void run_operator_rollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots,
+                           RollbackKind kind) {
   OperatorRollback rollback(cluster, workload, snapshots);
   switch (kind) {
     case RollbackKind::kConfirm:

@@ -17,6 +17,7 @@ enum class RollbackKind : std::uint8_t {
 // exactly the writes that remain. The replicas with the discarded writes return at random times,
 // among crashes. Ends with a healthy cluster.
 // Unless `snapshots` is null, snapshots are taken and deleted among the kept and discarded writes.
-void run_operator_rollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots, RollbackKind kind);
+void run_operator_rollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots,
+                           RollbackKind kind);
 
 }  // namespace catena::sim

@@ -370,13 +370,9 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
-<<<<<<< HEAD
+    clones_.set_random_steps(has_snapshots() && !is_space_scarce() &&
+                             cluster_.is_format_3_enabled() && random_.draw_chance(0.5));
     if (has_snapshots()) {
-=======
-    clones_.set_random_steps(!is_space_scarce() && cluster_.is_format_3_enabled() &&
-                             random_.draw_chance(0.3));
-    if (has_snapshots_) {
->>>>>>> origin/clones
       snapshots_.start(duration / random_.draw_choice({10, 30, 100}), may_destroy_data);
     }
     Duration upgrade_time =
@@ -513,11 +509,7 @@ class SeedRun {
   Cluster cluster_;
   Workload workload_{cluster_};
   SnapshotUser snapshots_{cluster_, workload_};
-<<<<<<< HEAD
-=======
-  bool has_snapshots_ = false;
   CloneWorkload clones_{cluster_};
->>>>>>> origin/clones
   FaultInjector injector_{cluster_, workload_};
 };
 

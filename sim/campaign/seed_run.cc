@@ -444,6 +444,7 @@ class SeedRun {
 
   void check_healed_cluster() {
     snapshots_.wait_until_idle();
+    wait_for_guests("liveness of a restart after a revert");
     clones_.wait_until_idle();
     if (is_space_scarce()) {
       snapshots_.read_snapshots();

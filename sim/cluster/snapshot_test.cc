@@ -30,7 +30,8 @@ class SnapshotScenarioTest : public ScenarioTest {
 
   std::optional<admin::Problem> find_space_warning() {
     world_.run_for(6s);
-    for (const admin::Problem& problem : get_cluster_status(*cluster_).problems()) {
+    const admin::ClusterStatus status = get_cluster_status(*cluster_);
+    for (const admin::Problem& problem : status.problems()) {
       if (problem.kind() == "snapshot_space") {
         return problem;
       }

@@ -14,7 +14,7 @@ constexpr std::size_t kStepPageCount = 8;
 constexpr std::size_t kMaxWaitingEntryCount = 1024;
 constexpr Duration kRetryDelay = 1s;
 // See journal/design/snapshot-merge-pacing.md.
-const Duration kPausePerEntry = 1us * (getenv("PAUSE") ? atoi(getenv("PAUSE")) : 100);
+constexpr Duration kPausePerEntry = 100us;
 constexpr Duration kGuestActivityWindow = 100ms;
 
 // Returns each sequence of entries between lost ones, after a hole that erases it from its map.

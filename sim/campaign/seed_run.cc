@@ -23,6 +23,7 @@ namespace {
 
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
+constexpr std::uint64_t kSlotCountWithSnapshots = 256;
 constexpr std::uint64_t kReserveCheckInterval = 32;  // In seeds.
 constexpr Duration kFailoverTimeout = 20s;
 // The timeouts of a first access and of a silent owner, on a clock that is 5% slow.
@@ -43,6 +44,7 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
                                 ? kSmallCapacityBlocks
                                 : kLargeCapacityBlocks;
   options.log_blocks = random.draw_choice({16, 64, 256});
+  options.slot_count = random.draw_choice({options.slot_count, kSlotCountWithSnapshots});
   options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
                    .max_page_entries = random.draw_choice({8U, 0U}),
                    .max_inline_blocks = random.draw_choice({0U, 2U, 8U}),
@@ -108,15 +110,14 @@ class SeedRun {
     if (!has_overload && !is_space_scarce() && cluster_.get_options().server_count > kCopyCount &&
         cluster_.get_options().initial_format == kMaxFormat && random_.draw_chance(0.1)) {
       using enum RollbackKind;
-      run_operator_rollback(cluster_, workload_,
+      run_operator_rollback(cluster_, workload_, has_snapshots() ? &snapshots_ : nullptr,
                             random_.draw_choice({kConfirm, kLoneWitness, kForcedRebuild,
                                                  kSalvageOldCopy, kSalvageMerged}));
     } else if (!has_overload && !is_space_scarce() && random_.draw_chance(0.15)) {
       check_old_disks(cluster_, workload_);
     }
     create_volumes();
-    has_snapshots_ = random_.draw_chance(0.5);
-    if (has_snapshots_ && !is_space_scarce()) {
+    if (has_snapshots() && !is_space_scarce()) {
       create_early_snapshots();
     }
     // It comes first, because a connection may close seconds after an earlier fault has ended.
@@ -158,6 +159,10 @@ class SeedRun {
  private:
   [[nodiscard]] bool is_space_scarce() const {
     return cluster_.get_options().capacity_blocks == kSmallCapacityBlocks;
+  }
+
+  [[nodiscard]] bool has_snapshots() const {
+    return cluster_.get_options().slot_count == kSlotCountWithSnapshots;
   }
 
   void wait_for_servers() {
@@ -365,9 +370,9 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
-    clones_.set_random_steps(!is_space_scarce() && cluster_.is_format_3_enabled() &&
-                             random_.draw_chance(0.3));
-    if (has_snapshots_) {
+    clones_.set_random_steps(has_snapshots() && !is_space_scarce() &&
+                             cluster_.is_format_3_enabled() && random_.draw_chance(0.5));
+    if (has_snapshots()) {
       snapshots_.start(duration / random_.draw_choice({10, 30, 100}), may_destroy_data);
     }
     Duration upgrade_time =
@@ -439,6 +444,7 @@ class SeedRun {
 
   void check_healed_cluster() {
     snapshots_.wait_until_idle();
+    wait_for_guests("liveness of a restart after a revert");
     clones_.wait_until_idle();
     if (is_space_scarce()) {
       snapshots_.read_snapshots();
@@ -504,7 +510,6 @@ class SeedRun {
   Cluster cluster_;
   Workload workload_{cluster_};
   SnapshotUser snapshots_{cluster_, workload_};
-  bool has_snapshots_ = false;
   CloneWorkload clones_{cluster_};
   FaultInjector injector_{cluster_, workload_};
 };

@@ -45,7 +45,7 @@ class LogModel {
     bool is_deleted = false;
   };
 
-  // Takes each record once, in the order of the log.
+  // Takes the records in the order of the log, and ignores repeated ones.
   void apply_record(LogIndex index, const RecordEffect& effect);
 
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
@@ -61,7 +61,7 @@ class LogModel {
   // Returns the number of blocks that a full replica must store.
   [[nodiscard]] std::uint64_t count_used_blocks() const;
 
-  bool is_exact = true;             // Until a rollback, after which indexes repeat.
+  bool is_exact = true;             // Until a rollback to an unknown state.
   std::function<void()> on_revert;  // Runs once the live volume is reverted.
 
  private:

@@ -171,6 +171,7 @@ void SnapshotUser::create_snapshots() {
 
 void SnapshotUser::read_snapshots() {
   for (GuestVolume* volume : list_volumes()) {
+    check_listing(*volume);
     for (const std::uint64_t id : list_snapshots(*volume)) {
       read_snapshot(*volume, id);
     }
@@ -189,6 +190,17 @@ void SnapshotUser::delete_snapshots() {
       wait_until_idle();
     }
   }
+}
+
+void SnapshotUser::check_listing(const GuestVolume& volume) {
+  if (get_model(volume).get_snapshots().empty()) {
+    return;
+  }
+  const auto response = execute_admin_request(
+      cluster_, parse_admin_request(fmt::format("list_snapshots {{ name: '{}' }}", volume.name)));
+  require(!response || std::ranges::equal(response->snapshot_list().snapshots(),
+                                          list_snapshots(volume), {}, &admin::SnapshotInfo::id),
+          "snapshot: the list of {} differs from its log", volume.name);
 }
 
 std::vector<GuestVolume*> SnapshotUser::list_volumes() const {

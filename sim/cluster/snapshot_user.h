@@ -39,6 +39,7 @@ class SnapshotUser {
  private:
   [[nodiscard]] std::vector<GuestVolume*> list_volumes() const;
   [[nodiscard]] LogModel& get_model(const GuestVolume& volume) const;
+  void check_listing(const GuestVolume& volume);
   void start_random_action(bool may_change);
   void submit_command(GuestVolume& volume, const std::string& text, AdminCompletion completion);
 

@@ -15,6 +15,7 @@ std::uint64_t compute_ungranted_bandwidth(const Zone& zone) {
   const std::uint64_t share = std::min(
       {settings.zone_bandwidth / std::max<std::uint64_t>(zone.get_server_count(), 1),
        settings.rack_bandwidth / std::max<std::uint64_t>(zone.get_max_rack_server_count(), 1),
+       settings.host_bandwidth / std::max<std::uint64_t>(zone.get_max_host_server_count(), 1),
        settings.server_bandwidth});
   return std::max(share / kUngrantedShareDivisor, kMinUngrantedBandwidth);
 }
@@ -37,6 +38,8 @@ GrantBudgets::GrantBudgets(const Zone& zone)
                                       zone.get_server_count() * ungranted_bandwidth)),
       rack_bandwidth(deduct_bandwidth(zone.settings.rack_bandwidth,
                                       zone.get_max_rack_server_count() * ungranted_bandwidth)),
+      host_bandwidth(deduct_bandwidth(zone.settings.host_bandwidth,
+                                      zone.get_max_host_server_count() * ungranted_bandwidth)),
       server_bandwidth(deduct_bandwidth(zone.settings.server_bandwidth, ungranted_bandwidth)) {}
 
 std::uint64_t get_smallest_budget(const RecoverySettings& settings) {
@@ -82,19 +85,23 @@ void BudgetAccount::remove_grant(std::uint64_t rate, std::uint64_t preferred_bur
 
 Route BandwidthLedger::make_route(ServerIndex source, ServerIndex destination,
                                   std::uint64_t preferred_burst_bytes) const {
-  return {source, destination, zone_.get_server(source).get_rack(),
-          zone_.get_server(destination).get_rack(), preferred_burst_bytes};
+  return {source, destination, zone_.get_server(source).location,
+          zone_.get_server(destination).location, preferred_burst_bytes};
 }
 
-std::array<BandwidthLedger::Charge, 5> BandwidthLedger::list_charges(const Route& route) {
+std::array<BandwidthLedger::Charge, 7> BandwidthLedger::list_charges(const Route& route) {
   rack_accounts_.resize(zone_.get_topology().get_rack_count());
+  host_accounts_.resize(zone_.get_topology().get_host_count());
   server_accounts_.resize(zone_.get_servers().size());
   const GrantBudgets budgets(zone_);
-  return {{{&zone_account_, budgets.zone_bandwidth},
-           {&rack_accounts_[route.source_rack].outbound, budgets.rack_bandwidth},
-           {&rack_accounts_[route.destination_rack].inbound, budgets.rack_bandwidth},
-           {&server_accounts_[route.source].outbound, budgets.server_bandwidth},
-           {&server_accounts_[route.destination].inbound, budgets.server_bandwidth}}};
+  return {
+      {{&zone_account_, budgets.zone_bandwidth},
+       {&rack_accounts_[route.source_location[kRackLevel]].outbound, budgets.rack_bandwidth},
+       {&rack_accounts_[route.destination_location[kRackLevel]].inbound, budgets.rack_bandwidth},
+       {&host_accounts_[route.source_location[kHostLevel]].outbound, budgets.host_bandwidth},
+       {&host_accounts_[route.destination_location[kHostLevel]].inbound, budgets.host_bandwidth},
+       {&server_accounts_[route.source].outbound, budgets.server_bandwidth},
+       {&server_accounts_[route.destination].inbound, budgets.server_bandwidth}}};
 }
 
 std::uint64_t BandwidthLedger::get_available_rate(const Route& route) {

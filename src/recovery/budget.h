@@ -33,16 +33,16 @@ class BudgetAccount {
   std::int64_t peak_second_ = 0;
 };
 
-// The racks and the burst are recorded so that a grant releases exactly what it was charged.
+// The locations and the burst are recorded so that a grant releases exactly what it was charged.
 struct Route {
   ServerIndex source = kNoServer;
   ServerIndex destination = kNoServer;
-  RackIndex source_rack = 0;
-  RackIndex destination_rack = 0;
+  Location source_location{};
+  Location destination_location{};
   std::uint64_t preferred_burst_bytes = 0;
 };
 
-// The budgets of the zone, and of each rack and server in each direction.
+// The budgets of the zone, and of each rack, host and server in each direction.
 class BandwidthLedger {
  public:
   explicit BandwidthLedger(const Zone& zone) : zone_(zone) {}
@@ -70,11 +70,12 @@ class BandwidthLedger {
     BudgetAccount* account;
     std::uint64_t budget;
   };
-  std::array<Charge, 5> list_charges(const Route& route);
+  std::array<Charge, 7> list_charges(const Route& route);
 
   const Zone& zone_;
   BudgetAccount zone_account_;
   std::vector<Duplex> rack_accounts_;
+  std::vector<Duplex> host_accounts_;
   std::vector<Duplex> server_accounts_;
 };
 
@@ -85,6 +86,7 @@ struct GrantBudgets {
   std::uint64_t ungranted_bandwidth;  // Of each server, each way.
   std::uint64_t zone_bandwidth;
   std::uint64_t rack_bandwidth;
+  std::uint64_t host_bandwidth;
   std::uint64_t server_bandwidth;
 };
 

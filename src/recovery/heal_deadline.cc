@@ -185,10 +185,12 @@ double HealDeadline::get_budget_seconds(Estimate& estimate) const {
   for (const std::vector<double>* server_bytes :
        {&estimate.outbound_bytes, &estimate.inbound_bytes}) {
     std::vector<double> rack_bytes(zone_.get_topology().get_rack_count());
+    std::vector<double> host_bytes(zone_.get_topology().get_host_count());
     double zone_bytes = 0;
     for (const Server& server : zone_.get_servers()) {
       const double bytes = (*server_bytes)[server.index];
       seconds = std::max({seconds, divide(bytes, budgets.server_bandwidth),
+                          divide(host_bytes[server.get_host()] += bytes, budgets.host_bandwidth),
                           divide(rack_bytes[server.get_rack()] += bytes, budgets.rack_bandwidth),
                           divide(zone_bytes += bytes, budgets.zone_bandwidth)});
     }

@@ -333,6 +333,7 @@ void RecoveryScheduler::set_settings(const RecoverySettings& settings) {
   }
   if (current.is_paused || current.zone_bandwidth < previous.zone_bandwidth ||
       current.rack_bandwidth < previous.rack_bandwidth ||
+      current.host_bandwidth < previous.host_bandwidth ||
       current.server_bandwidth < previous.server_bandwidth) {
     implementation_->copies.suspend_all();
   }

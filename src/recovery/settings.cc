@@ -36,6 +36,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "Recovery bytes per second in the whole zone"},
     {"recovery.rack_bandwidth", Rate{&RecoverySettings::rack_bandwidth},
      "Recovery bytes per second into, and out of, the servers of one rack"},
+    {"recovery.host_bandwidth", Rate{&RecoverySettings::host_bandwidth},
+     "The same for the servers of one host, but at least server_bandwidth"},
     {"recovery.server_bandwidth", Rate{&RecoverySettings::server_bandwidth},
      "Recovery bytes per second into, and out of, one server"},
     {"recovery.replace_delay", &RecoverySettings::replace_delay,
@@ -177,6 +179,7 @@ RecoverySettings resolve_recovery_settings(RecoverySettings settings) {
     settings.is_priority_enabled = false;
     settings.is_replica_reuse_enabled = false;
   }
+  settings.host_bandwidth = std::max(settings.host_bandwidth, settings.server_bandwidth);
   return settings;
 }
 

@@ -14,9 +14,10 @@ namespace catena {
 
 // The settings whose keys start with "recovery.". All may change while the cluster runs.
 struct RecoverySettings {
-  // Bytes per second. The rack and server budgets apply to each direction.
+  // Bytes per second. The rack, host and server budgets apply to each direction.
   std::uint64_t zone_bandwidth = 20 * kGiB;
   std::uint64_t rack_bandwidth = 2 * kGiB;
+  std::uint64_t host_bandwidth = 600 * kMiB;  // Half of a link of 10 Gbit/s.
   std::uint64_t server_bandwidth = 200 * kMiB;
 
   Duration replace_delay = 10min;

@@ -36,8 +36,9 @@ class Topology {
   void count_server(const Location& location, bool is_available, int sign);
   void count_volume(const Spread& spread, std::size_t copy_count, int sign);
 
-  // Includes the racks that have no server left.
+  // These include the domains that have no server left.
   [[nodiscard]] std::size_t get_rack_count() const { return indexes_[kRackLevel].size(); }
+  [[nodiscard]] std::size_t get_host_count() const { return indexes_[kHostLevel].size(); }
   [[nodiscard]] Spread get_best_spread() const;
   // Returns conflicts that no available server can improve on beside `peer_count` peers.
   [[nodiscard]] Conflicts get_unavoidable_conflicts(std::size_t peer_count) const;

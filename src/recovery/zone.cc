@@ -162,11 +162,14 @@ void Zone::update_server(const ServerView& view) {
 
 void Zone::recount_servers() {
   std::vector<std::uint64_t> counts(topology_.get_rack_count());
+  std::vector<std::uint64_t> host_counts(topology_.get_host_count());
   for (const Server& server : servers_) {
     counts[server.get_rack()] += server.view.is_lost ? 0 : 1;
+    host_counts[server.get_host()] += server.view.is_lost ? 0 : 1;
   }
   server_count_ = std::reduce(counts.begin(), counts.end());
   max_rack_server_count_ = std::ranges::max(counts);
+  max_host_server_count_ = std::ranges::max(host_counts);
 }
 
 void Zone::update_volume(const proto::Volume& record) {

@@ -64,6 +64,7 @@ struct Server {
   VolumeId reservation_volume = 0;  // If not 0, the server is being emptied to take this volume.
 
   [[nodiscard]] RackIndex get_rack() const { return location[kRackLevel]; }
+  [[nodiscard]] DomainIndex get_host() const { return location[kHostLevel]; }
   [[nodiscard]] bool is_up() const { return view.is_reachable && !view.is_lost; }
   [[nodiscard]] bool accepts_new_replicas() const {
     return is_up() && !view.is_draining && !view.is_in_maintenance && !view.is_held_down;
@@ -290,6 +291,7 @@ class Zone {
   // Both count the servers that are not lost.
   [[nodiscard]] std::uint64_t get_server_count() const { return server_count_; }
   [[nodiscard]] std::uint64_t get_max_rack_server_count() const { return max_rack_server_count_; }
+  [[nodiscard]] std::uint64_t get_max_host_server_count() const { return max_host_server_count_; }
 
   [[nodiscard]] const Topology& get_topology() const { return topology_; }
   [[nodiscard]] const absl::btree_set<VolumeId>& get_volume_ids() const { return volume_ids_; }
@@ -332,6 +334,7 @@ class Zone {
   RecoveryStatus counts_;
   std::uint64_t server_count_ = 0;
   std::uint64_t max_rack_server_count_ = 0;
+  std::uint64_t max_host_server_count_ = 0;
   std::uint64_t member_count_ = 0;
   std::uint64_t capacity_bytes_ = 0;  // Of the servers that are neither lost nor draining.
   std::uint64_t topology_version_ = 0;

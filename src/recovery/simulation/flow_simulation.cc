@@ -384,6 +384,8 @@ void FlowSimulation::purge_replicas(Volume& volume) {
 
 void FlowSimulation::measure_budgets() {
   const RecoverySettings& settings = options_.settings;
+  const std::uint64_t host_bandwidth = std::max(settings.host_bandwidth, settings.server_bandwidth);
+  std::map<std::string_view, std::array<std::uint64_t, 2>> host_bytes;
   std::vector<std::uint64_t> server_bytes(2 * servers_.size());
   std::vector<std::uint64_t> rack_bytes(2 * options_.rack_count);
   std::uint64_t zone_bytes = 0;
@@ -400,6 +402,8 @@ void FlowSimulation::measure_budgets() {
     charge(zone_bytes, settings.zone_bandwidth);
     charge(server_bytes[2 * source], settings.server_bandwidth);
     charge(server_bytes[(2 * destination) + 1], settings.server_bandwidth);
+    charge(host_bytes[servers_[source].host][0], host_bandwidth);
+    charge(host_bytes[servers_[destination].host][1], host_bandwidth);
     charge(rack_bytes[2 * (source % options_.rack_count)], settings.rack_bandwidth);
     charge(rack_bytes[(2 * (destination % options_.rack_count)) + 1], settings.rack_bandwidth);
   }

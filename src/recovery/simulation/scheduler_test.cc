@@ -175,6 +175,17 @@ TEST(SchedulerTest, PermanentLossUsesNinetyPercentOfTheZoneBudget) {
   EXPECT_GE(simulation.get_measurements().lowest_free_fraction, 0.079);
 }
 
+TEST(SchedulerTest, ServersOfOneHostShareItsBudget) {
+  FlowOptions options = make_options();
+  options.rack_count = 3;
+  options.servers_per_host = 10;
+  options.settings.host_bandwidth = 5 * kMiB;
+  FlowSimulation simulation(options);
+  simulation.remove_servers({{0}});
+  expect_heal_by_deadline(simulation);
+  EXPECT_GT(simulation.get_measurements().highest_budget_fraction, 0.9);
+}
+
 TEST(SchedulerTest, GivesEveryVolumeASecondCopyBeforeMostGetAThird) {
   FlowOptions options = make_options();
   options.usage = 0.5;

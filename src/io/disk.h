@@ -30,6 +30,10 @@ class Disk {
             status ? flush(std::move(completion)) : completion(std::move(status));
           });
   }
+  // Tells the device that the range is unused. Its content is then undefined until it is written.
+  virtual void discard(std::uint64_t /*offset*/, std::uint64_t /*size*/, Completion completion) {
+    completion(make_error(ErrorCode::kFailedPrecondition, "the disk has no discard operation"));
+  }
   // Drops flushed content from the operating system's cache, so that its next read uses the disk.
   virtual void evict_cached_range(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
   // The same for the whole disk, without blocking. `completion` may run at once.

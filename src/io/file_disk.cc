@@ -136,6 +136,17 @@ struct FileDisk::File : std::enable_shared_from_this<File> {
     loop.start_operation(request, std::move(finish));
   }
 
+  // `operation` is a literal for the error message.
+  void start_operation(const io_uring_sqe& request, std::string_view operation,
+                       Completion completion) {
+    loop.start_operation(request, [file = shared_from_this(), operation,
+                                   completion = std::move(completion)](int result) mutable {
+      if (file->is_open) {
+        completion(result == 0 ? Status() : make_file_error(operation, file->path, -result));
+      }
+    });
+  }
+
   UringLoop& loop;
   FileDescriptor descriptor;
   std::filesystem::path path;
@@ -221,6 +232,15 @@ void FileDisk::write_durably(std::uint64_t offset, Buffer source, Completion com
   file_->transfer(File::Direction::kDurableWrite, offset, std::move(source), std::move(completion));
 }
 
+// On a device this is a Write Zeroes command that deallocates, or an error if it has none.
+void FileDisk::discard(std::uint64_t offset, std::uint64_t size, Completion completion) {
+  io_uring_sqe request{};
+  io_uring_prep_fallocate(&request, file_->descriptor.get(),
+                          FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                          static_cast<off_t>(size));
+  file_->start_operation(request, "discard a range of", std::move(completion));
+}
+
 void FileDisk::evict_cached_range(std::uint64_t offset, std::uint64_t size) {
   posix_fadvise(file_->descriptor.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
                 POSIX_FADV_DONTNEED);
@@ -229,13 +249,7 @@ void FileDisk::evict_cached_range(std::uint64_t offset, std::uint64_t size) {
 void FileDisk::evict_cache(Completion completion) {
   io_uring_sqe request{};
   io_uring_prep_fadvise(&request, file_->descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
-  file_->loop.start_operation(
-      request, [file = file_, completion = std::move(completion)](int result) mutable {
-        if (file->is_open) {
-          completion(result == 0 ? Status()
-                                 : make_file_error("evict the cache of", file->path, -result));
-        }
-      });
+  file_->start_operation(request, "evict the cache of", std::move(completion));
 }
 
 bool FileDisk::needs_flush() const { return !file_->is_in_memory; }

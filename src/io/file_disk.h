@@ -44,6 +44,7 @@ class FileDisk final : public Disk {
   void write(std::uint64_t offset, Buffer source, Completion completion) override;
   void flush(Completion completion) override;
   void write_durably(std::uint64_t offset, Buffer source, Completion completion) override;
+  void discard(std::uint64_t offset, std::uint64_t size, Completion completion) override;
   void evict_cached_range(std::uint64_t offset, std::uint64_t size) override;
   void evict_cache(Completion completion) override;
   [[nodiscard]] bool needs_flush() const override;

@@ -86,6 +86,21 @@ TEST_P(FileDiskTest, DestroyedDiskRunsNoCompletion) {
   EXPECT_FALSE(has_completed);
 }
 
+TEST_P(FileDiskTest, DiscardFreesOnlyItsRange) {
+  auto disk = FileDisk::open(*loop_, path_).value();
+  const Buffer data = Buffer::allocate_aligned(kMiB);
+  std::ranges::fill(data.get_bytes(), std::byte{0x5a});
+  ASSERT_TRUE(wait_for_request([&](auto done) { disk->write_durably(0, data, std::move(done)); }));
+  ASSERT_TRUE(
+      wait_for_request([&](auto done) { disk->discard(kBlockSize, kMiB / 2, std::move(done)); }));
+
+  ASSERT_TRUE(wait_for_request([&](auto done) { disk->read(0, data, std::move(done)); }));
+  EXPECT_EQ(std::ranges::count(data.get_bytes(), std::byte{0x5a}), kMiB / 2);
+  EXPECT_EQ(data.get_bytes()[kBlockSize - 1], std::byte{0x5a});
+  const FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  EXPECT_EQ(::lseek(file.get(), 0, SEEK_HOLE), kBlockSize);
+}
+
 class CachedFileDiskTest : public FileDiskTest {};
 
 TEST_P(CachedFileDiskTest, OpeningDropsTheCleanPagesOfAnEarlierProcess) {

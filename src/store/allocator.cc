@@ -16,6 +16,7 @@ constexpr std::uint64_t kActiveFactor = 4;
 constexpr std::uint64_t kMinActiveBlocks = count_blocks(32 * kGiB);
 // Per call of reclaim. Removing a large replica releases millions of blocks at once.
 constexpr std::size_t kMaxReclaimCount = 4096;
+constexpr std::size_t kMaxDiscardScanCount = 65536;  // Regions per call, for the same reason.
 
 // Returns the free blocks that are in runs of at least 4, or else of at least 2, or else all. A
 // shorter run that is left alone may grow when a neighbour is freed.
@@ -60,6 +61,8 @@ void BlockAllocator::activate_regions() {
       allocated_.add_word(region, ~std::uint64_t{0} << (location_count_ % kRegionBlocks));
     }
     is_hot_.push_back(false);
+    is_discardable_.push_back(false);
+    set_discardable(region, is_free(region));
     add_to_pool(region);
   }
 }
@@ -87,6 +90,48 @@ void BlockAllocator::free(Location location) {
   remove_from_pool(location / kRegionBlocks);
   allocated_.remove(location);
   add_to_pool(location / kRegionBlocks);
+  if (is_free(location / kRegionBlocks)) {
+    set_discardable(location / kRegionBlocks, true);
+  }
+}
+
+Interval BlockAllocator::take_discardable_run(std::uint64_t max_block_count) {
+  if (discard_cursor_ == is_discardable_.size()) {
+    discard_cursor_ = 0;
+  }
+  const std::size_t end = std::min(discard_cursor_ + kMaxDiscardScanCount, is_discardable_.size());
+  const auto can_take = [&] {
+    return is_discardable_[discard_cursor_] && is_free(discard_cursor_);
+  };
+  for (; discard_cursor_ < end && !can_take(); ++discard_cursor_) {
+    set_discardable(discard_cursor_, false);
+  }
+  Interval run{discard_cursor_ * kRegionBlocks, discard_cursor_ * kRegionBlocks};
+  for (; discard_cursor_ < end && can_take() &&
+         run.end + kRegionBlocks <= run.begin + max_block_count;
+       ++discard_cursor_) {
+    set_discardable(discard_cursor_, false);
+    remove_from_pool(discard_cursor_);
+    allocated_.add_word(discard_cursor_, ~std::uint64_t{0});
+    add_to_pool(discard_cursor_);
+    run.end += kRegionBlocks;
+  }
+  return run;
+}
+
+void BlockAllocator::release_discarded_run(Interval locations) {
+  for (std::size_t region = locations.begin / kRegionBlocks; region < locations.end / kRegionBlocks;
+       ++region) {
+    remove_from_pool(region);
+    allocated_.clear_word(region);
+    add_to_pool(region);
+  }
+}
+
+void BlockAllocator::set_discardable(std::size_t region, bool is_discardable) {
+  discardable_count_ -= is_discardable_[region] ? 1 : 0;
+  discardable_count_ += is_discardable ? 1 : 0;
+  is_discardable_[region] = is_discardable;
 }
 
 unsigned BlockAllocator::Pool::compute_threshold() const {

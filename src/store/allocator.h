@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/interval_set.h"
 #include "store/reference_counts.h"
 #include "store/temperature.h"
 
@@ -34,6 +35,12 @@ class BlockAllocator {
   // Removes one reference.
   void free(Location location);
 
+  // A region is discardable from the start, and whenever it becomes entirely free.
+  [[nodiscard]] bool has_discardable_regions() const { return discardable_count_ != 0; }
+  // Allocates the next discardable regions that are consecutive and still free. May return none.
+  Interval take_discardable_run(std::uint64_t max_block_count);
+  void release_discarded_run(Interval locations);
+
  private:
   static constexpr std::size_t kRegionBlocks = ReferenceCounts::kWordBits;
   static constexpr std::size_t kSectionRegions = 512;
@@ -56,6 +63,8 @@ class BlockAllocator {
   [[nodiscard]] std::uint64_t get_active_free_count() const {
     return pools_[0].free_count + pools_[1].free_count;
   }
+  [[nodiscard]] bool is_free(std::size_t region) const { return allocated_.get_word(region) == 0; }
+  void set_discardable(std::size_t region, bool is_discardable);
   void activate_regions();
   [[nodiscard]] bool should_take_hot_region(bool is_hot) const;
   std::size_t find_region(bool is_hot, std::size_t start);
@@ -65,9 +74,12 @@ class BlockAllocator {
 
   std::uint64_t location_count_;
   ReferenceCounts allocated_;
-  std::vector<bool> is_hot_;   // By active region.
-  std::array<Pool, 2> pools_;  // Cold and hot.
-  double hot_fraction_ = 0;    // Of the recent allocations.
+  std::vector<bool> is_hot_;          // By active region.
+  std::array<Pool, 2> pools_;         // Cold and hot.
+  double hot_fraction_ = 0;           // Of the recent allocations.
+  std::vector<bool> is_discardable_;  // By active region.
+  std::size_t discardable_count_ = 0;
+  std::size_t discard_cursor_ = 0;
 };
 
 // Delays the reuse of released data blocks until neither recovery nor a read can access them.

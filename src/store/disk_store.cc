@@ -455,6 +455,7 @@ void DiskStore::make_progress() {
     }
     journal_.make_progress(!backlog_.empty());
     read_errors_.make_progress();
+    discarder_.make_progress();
     provide_page_locations();
     checkpoints_.make_progress();
     state_->cache.make_progress(checkpoints_.get_dirty_page_limit());

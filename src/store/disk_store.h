@@ -7,6 +7,7 @@
 #include "store/block_reader.h"
 #include "store/bulk_scheduler.h"
 #include "store/checkpoint.h"
+#include "store/discarder.h"
 #include "store/install_plan.h"
 #include "store/journal.h"
 #include "store/layer_index_builder.h"
@@ -142,6 +143,7 @@ class DiskStore final : public Store {
   BlockReader reader_;
   ReadErrorMonitor read_errors_;
   BulkScheduler scheduler_;
+  Discarder discarder_{*state_, journal_.get_allocator()};
   MemoryTrimmer trimmer_;
   TemperaturePredictor temperatures_;
   std::vector<RecoveredReplica> recovered_;

@@ -33,6 +33,8 @@ struct StoreOptions {
   // The most memory for all layer indexes. The default is 256 MiB per TiB of capacity, and at least
   // 4 MiB.
   std::optional<std::uint64_t> layer_index_bytes;
+  // For devices and sparse files. A hole would make the next write to a filled file slower.
+  bool discards_free_space = false;
 };
 
 // In both functions `loop` and `disk` must outlive the operation and the store.

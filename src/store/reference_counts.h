@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
@@ -72,6 +73,9 @@ class ReferenceCounts {
     total_ += std::popcount(word & ~words_[index]);
     words_[index] |= word;
   }
+
+  // Requires that no location of the word has a second reference.
+  void clear_word(std::size_t index) { total_ -= std::popcount(std::exchange(words_[index], 0)); }
 
   // Returns one element for each reference after the first.
   [[nodiscard]] std::vector<Location> list_extra_references() const;

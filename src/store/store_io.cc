@@ -49,6 +49,10 @@ Disk::Completion StoreIo::guard_completion(Function function) {
   });
 }
 
+void StoreIo::discard(std::uint64_t offset, std::uint64_t size, Disk::Completion completion) {
+  disk_.discard(offset, size, guard_completion(std::move(completion)));
+}
+
 void StoreIo::finish_write(Status status, Callback& callback) {
   if (!status) {
     fail(std::move(status.error()));

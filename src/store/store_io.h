@@ -68,6 +68,7 @@ class StoreIo {
   void evict_cache(Callback callback);
   void evict_cached_block(std::uint64_t offset) { disk_.evict_cached_range(offset, kBlockSize); }
   void read(std::uint64_t offset, Buffer destination, Disk::Completion completion);
+  void discard(std::uint64_t offset, std::uint64_t size, Disk::Completion completion);
   void wait_for_hung_reads(Callback callback) {
     read_watchdog_.wait_for_hung_reads(loop_.get_time(), std::move(callback));
   }

@@ -154,6 +154,20 @@ void MemoryDisk::flush(Completion completion) {
       std::move(completion));
 }
 
+// Like a write of zeroes, a power loss may undo any part of it.
+void MemoryDisk::discard(std::uint64_t offset, std::uint64_t size, Completion completion) {
+  counters_.discarded_bytes += size;
+  loop_.start_timer(
+      faults_.discard_latency,
+      lifetime_.guard([this, offset, size, completion = std::move(completion)]() mutable {
+        static constexpr std::array<std::byte, kBlockSize> kZeroes{};
+        for (const std::uint64_t written : image_.list_written_offsets({offset, offset + size})) {
+          image_.write(written, kZeroes);
+        }
+        completion({});
+      }));
+}
+
 void MemoryDisk::check_request(std::uint64_t offset, const Buffer& buffer) const {
   const auto address = reinterpret_cast<std::uintptr_t>(buffer.data());
   CATENA_CHECK((offset | buffer.size() | address) % kBlockSize == 0 && !buffer.empty() &&

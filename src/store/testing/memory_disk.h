@@ -57,6 +57,7 @@ class DiskImage {
 struct MemoryDiskFaults {
   Duration min_latency = 20us;
   Duration max_latency = 200us;
+  Duration discard_latency = 100us;
   double stall_probability = 0;  // Of a request taking 100 times as long.
   double read_error_probability = 0;
   bool ignores_reads = false;          // They never complete.
@@ -78,6 +79,7 @@ class MemoryDisk final : public Disk {
   void write(std::uint64_t offset, Buffer source, Completion completion) override;
   void write_durably(std::uint64_t offset, Buffer source, Completion completion) override;
   void flush(Completion completion) override;
+  void discard(std::uint64_t offset, std::uint64_t size, Completion completion) override;
 
   MemoryDiskFaults& get_faults() { return faults_; }
 
@@ -85,6 +87,7 @@ class MemoryDisk final : public Disk {
     std::uint64_t read_count = 0;
     std::uint64_t write_count = 0;
     std::uint64_t flush_count = 0;
+    std::uint64_t discarded_bytes = 0;
   };
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
 

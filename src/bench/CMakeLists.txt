@@ -1,1 +1,1 @@
-catena_add_component(bench DEPENDS catena_command catena_io nlohmann_json::nlohmann_json)
+catena_add_component(bench DEPENDS catena_admin catena_nvme nlohmann_json::nlohmann_json)

@@ -4,10 +4,13 @@
 #include <cstdio>
 
 #include "base/assign_or_return.h"
+#include "base/units.h"
 #include "bench/load_generator.h"
 #include "bench/report_format.h"
+#include "bench/temporary_exports.h"
 #include "command/command.h"
 #include "io/uring_loop.h"
+#include "nvme/protocol.h"
 
 namespace catena {
 namespace {
@@ -79,10 +82,36 @@ Result<bench::Report> run_phases(const BenchArguments& arguments) {
   return report;
 }
 
-Status run_bench(BenchArguments& arguments) {
+// Exports the volumes that have an NVMe URI.
+Status create_exports(const CLI::App& command, BenchArguments& arguments,
+                      std::optional<bench::TemporaryExports>& exports) {
+  for (bench::VolumeTarget& target : arguments.options.volumes) {
+    if (!target.server_uri.starts_with("nvme://")) {
+      continue;
+    }
+    if (!exports) {
+      const std::uint32_t size =
+          std::ranges::max(arguments.workload.sizes, {}, &bench::WeightedSize::size).size;
+      if (size > nvme::kMaxTransferSize) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "invalid request size {}: the limit of NVMe is {}", size,
+                          format_size(nvme::kMaxTransferSize));
+      }
+      CATENA_ASSIGN_OR_RETURN(const ClusterConfig cluster, load_selected_cluster(command));
+      CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+      exports.emplace(std::move(client));
+    }
+    CATENA_RETURN_IF_ERROR(exports->add_export(target));
+  }
+  return {};
+}
+
+Status run_bench(const CLI::App& command, BenchArguments& arguments) {
   CATENA_ASSIGN_OR_RETURN(arguments.workload.sizes, bench::parse_sizes(arguments.sizes));
   CATENA_RETURN_IF_ERROR(bench::check_workload(arguments.workload));
   arguments.options.volumes = list_targets(arguments);
+  std::optional<bench::TemporaryExports> exports;
+  CATENA_RETURN_IF_ERROR(create_exports(command, arguments, exports));
   CATENA_ASSIGN_OR_RETURN(const bench::Report report, run_phases(arguments));
 
   if (arguments.prints_json) {
@@ -126,7 +155,7 @@ void add_bench_commands(CLI::App& program) {
   constexpr std::uint32_t kMaxThreadCount = 256;
   const auto arguments = std::make_shared<BenchArguments>();
   CLI::App& command = *program.add_subcommand(
-      "bench", "Measure NBD volumes under verified load; writes and trims destroy their data");
+      "bench", "Measure volumes under verified load; writes and trims destroy their data");
   command.option_defaults()->always_capture_default();
   command.add_option("NAME", arguments->names, "Volumes; each name is one group of the report")
       ->required();
@@ -134,7 +163,7 @@ void add_bench_commands(CLI::App& program) {
       ->check(CLI::Range(1U, kMaxVolumeCount));
   command
       .add_option("--uri", arguments->uris,
-                  "nbd://HOST:PORT or nbd+unix://?socket=PATH; repeat to spread the volumes")
+                  "nbd://HOST:PORT, nbd+unix://?socket=PATH, or nvme://HOST:PORT, which needs the cluster file; repeat to spread the volumes")
       ->required()
       ->allow_extra_args(false);
   add_workload_options(command, *arguments);
@@ -155,7 +184,8 @@ void add_bench_commands(CLI::App& program) {
                    "Omit the final check of every modified block");
   command.add_flag("--timeline", arguments->shows_timeline, "Print one row per window");
   command.add_flag("--json", arguments->prints_json, "Print JSON");
-  set_action(command, [arguments] { return run_bench(*arguments); });
+  add_cluster_option(command);
+  set_action(command, [&command, arguments] { return run_bench(command, *arguments); });
 }
 
 }  // namespace catena

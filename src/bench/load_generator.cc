@@ -53,7 +53,7 @@ Status check_options(const LoadGeneratorOptions& options) {
 
 Result<std::unique_ptr<LoadGenerator>> LoadGenerator::connect(const LoadGeneratorOptions& options) {
   CATENA_RETURN_IF_ERROR(check_options(options));
-  std::map<std::string, SocketAddress> addresses;
+  std::map<std::string, ServerAddress> addresses;
   for (const VolumeTarget& target : options.volumes) {
     if (!addresses.contains(target.server_uri)) {
       CATENA_ASSIGN_OR_RETURN(addresses[target.server_uri], parse_server_uri(target.server_uri));

@@ -26,7 +26,7 @@ struct LoadGeneratorOptions {
   Duration max_poll_duration = 1ms;
 };
 
-// Drives NBD volumes from its own threads and checks every read against the writes that it may
+// Drives volumes from its own threads and checks every read against the writes that it may
 // return under per-sector linearizability. It must be the only writer of the volumes, which may
 // hold zeros or data of earlier runs. Like QEMU, it reconnects and resends unanswered requests.
 //

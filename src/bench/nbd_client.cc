@@ -1,7 +1,8 @@
 #include "bench/nbd_client.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/strip.h>
+
+#include <array>
 
 #include "base/assign_or_return.h"
 
@@ -10,33 +11,26 @@ namespace {
 
 constexpr std::size_t kMaxOptionReplySize = 2 * nbd::kMaxStringSize;
 constexpr Duration kDeadServerTimeout = 30s;
+// Indexed by AccessKind.
+constexpr std::array kCommands = {nbd::Command::kRead, nbd::Command::kWrite, nbd::Command::kTrim};
 
 template <typename Value>
 void write_value(Stream& stream, const Value& value) {
   stream.write_copy(get_object_bytes(value));
 }
 
-}  // namespace
-
-Result<SocketAddress> parse_server_uri(std::string_view uri) {
-  absl::string_view rest(uri.data(), uri.size());
-  if (absl::ConsumePrefix(&rest, "nbd+unix://?socket=") ||
-      absl::ConsumePrefix(&rest, "nbd+unix:///?socket=")) {
-    return SocketAddress::from_unix_path(std::string(rest));
+Status check_error_number(nbd::ErrorNumber error) {
+  if (error == nbd::ErrorNumber::kNone) {
+    return {};
   }
-  absl::ConsumeSuffix(&rest, "/");
-  if (absl::ConsumePrefix(&rest, "nbd://") && !absl::StrContains(rest, '/')) {
-    const std::string host(rest);
-    const bool has_port = host.contains(':') && !host.ends_with(']');
-    return SocketAddress::parse_tcp(has_port ? host
-                                             : fmt::format("{}:{}", host, nbd::kDefaultPort));
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "invalid URI '{}': expected nbd://HOST[:PORT] or nbd+unix://?socket=PATH", uri);
+  return make_error(error == nbd::ErrorNumber::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kIo,
+                    "NBD error {}", std::to_underlying(error));
 }
 
+}  // namespace
+
 NbdClient::NbdClient(UringLoop& loop, const SocketAddress& address, std::string export_name,
-                     NbdClientHandler& handler)
+                     BlockClientHandler& handler)
     : loop_(loop), address_(address), export_name_(std::move(export_name)), handler_(handler) {}
 
 Status NbdClient::connect() {
@@ -49,8 +43,12 @@ Status NbdClient::connect() {
   return {};
 }
 
-void NbdClient::send_request(nbd::Request request, const Buffer& payload) {
-  if (request.command.get() != nbd::Command::kRead &&
+void NbdClient::send_request(std::uint64_t cookie, const Access& access, const Buffer& payload) {
+  nbd::Request request{.command = kCommands[std::to_underlying(access.kind)],
+                       .cookie = cookie,
+                       .offset = access.offset,
+                       .length = access.length};
+  if (access.kind != AccessKind::kRead &&
       (export_.flags.get() & nbd::kExportSendFua) != 0) {
     request.flags = nbd::kCommandFua;
   }
@@ -164,7 +162,7 @@ Result<bool> NbdClient::read_reply() {
     return false;
   }
   reply_.reset();
-  handler_.handle_reply(reply.cookie.get(), reply.error.get(), *data);
+  handler_.handle_reply(reply.cookie.get(), check_error_number(reply.error.get()), *data);
   return true;
 }
 

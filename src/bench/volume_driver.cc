@@ -6,20 +6,19 @@ namespace catena::bench {
 namespace {
 
 // Indexed by AccessKind.
-constexpr std::array kCommands = {nbd::Command::kRead, nbd::Command::kWrite, nbd::Command::kTrim};
 constexpr std::array<std::string_view, 3> kAccessNames = {"read", "write", "trim"};
 
 std::uint32_t get_request_index(std::uint64_t cookie) { return static_cast<std::uint32_t>(cookie); }
 
 }  // namespace
 
-VolumeDriver::VolumeDriver(UringLoop& loop, const SocketAddress& address,
+VolumeDriver::VolumeDriver(UringLoop& loop, const ServerAddress& address,
                            const VolumeTarget& target, VolumeDriverHandler& handler, Report& report)
     : loop_(loop),
       name_(target.name),
       handler_(handler),
       report_(report),
-      client_(loop, address, name_, *this),
+      client_(BlockClient::create(loop, address, address.protocol == Protocol::kNvme ? target.subsystem_nqn : name_, *this)),
       pattern_(name_,
                target.state ? target.state->run_id : static_cast<std::uint32_t>(loop.get_random())),
       model_(pattern_, target.state.value_or(VolumeState())),
@@ -29,8 +28,8 @@ void VolumeDriver::open() { schedule_connect(0ns); }
 
 void VolumeDriver::close() {
   state_ = State::kClosed;
-  if (client_.is_connected()) {
-    client_.disconnect();
+  if (client_->is_connected()) {
+    client_->disconnect();
   } else {
     timer_.start(0ns, [this] { handler_.handle_open_or_close(*this, {}); });
   }
@@ -45,7 +44,7 @@ void VolumeDriver::submit(Access access, TimePoint arrival_time) {
   free_indexes_.pop_back();
   Request& request = requests_[index].emplace(std::move(access), arrival_time,
                                               (std::uint64_t{++sequence_number_} << 32U) | index);
-  if (client_.is_connected()) {
+  if (client_->is_connected()) {
     send_request(request);
   }
 }
@@ -89,30 +88,30 @@ std::optional<std::size_t> VolumeDriver::get_reply_size(std::uint64_t cookie) co
   return access.kind == AccessKind::kRead ? access.length : 0;
 }
 
-void VolumeDriver::handle_reply(std::uint64_t cookie, nbd::ErrorNumber error, const Buffer& data) {
+void VolumeDriver::handle_reply(std::uint64_t cookie, const Status& status, const Buffer& data) {
   const std::uint32_t index = get_request_index(cookie);
   const Request request = *std::exchange(requests_[index], std::nullopt);
   free_indexes_.push_back(index);
-  check_reply(request.access, error, data);
+  check_reply(request.access, status, data);
   if (!request.is_abandoned) {
     handler_.handle_completion(*this, request.access, request.arrival_time);
   }
 }
 
-void VolumeDriver::check_reply(const Access& access, nbd::ErrorNumber error, const Buffer& data) {
-  if (error == nbd::ErrorNumber::kNoSpace) {
+void VolumeDriver::check_reply(const Access& access, const Status& status, const Buffer& data) {
+  if (!status && status.error().code == ErrorCode::kNoSpace) {
     model_.finish_access(access);
     ++report_.failures.no_space_count;
-  } else if (error != nbd::ErrorNumber::kNone) {
+  } else if (!status) {
     model_.finish_access(access);
     record_failure(report_.failures.error_count,
-                   fmt::format("a {} of {} bytes at offset {} failed with NBD error {}",
+                   fmt::format("a {} of {} bytes at offset {} failed with {}",
                                kAccessNames[std::to_underlying(access.kind)], access.length,
-                               access.offset, std::to_underlying(error)));
+                               access.offset, status.error().message));
   } else if (access.kind != AccessKind::kRead) {
     model_.finish_write(access);
-  } else if (const Status status = model_.finish_read(access, data.get_bytes()); !status) {
-    record_failure(report_.failures.wrong_read_count, status.error().message);
+  } else if (const Status check = model_.finish_read(access, data.get_bytes()); !check) {
+    record_failure(report_.failures.wrong_read_count, check.error().message);
   }
 }
 
@@ -132,7 +131,7 @@ void VolumeDriver::handle_disconnected(const Error& reason) {
 
 void VolumeDriver::schedule_connect(Duration delay) {
   timer_.start(delay, [this] {
-    if (const Status status = client_.connect(); !status) {
+    if (const Status status = client_->connect(); !status) {
       handle_disconnected(status.error());
     }
   });
@@ -146,11 +145,7 @@ void VolumeDriver::send_request(Request& request) {
     payload = Buffer::allocate(access.length);
     pattern_.fill(payload.get_bytes(), access.offset, access.version);
   }
-  client_.send_request({.command = kCommands[std::to_underlying(access.kind)],
-                        .cookie = request.cookie,
-                        .offset = access.offset,
-                        .length = access.length},
-                       payload);
+  client_->send_request(request.cookie, access, payload);
 }
 
 void VolumeDriver::record_failure(std::uint64_t& count, std::string_view message) {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/backoff.h"
-#include "bench/nbd_client.h"
+#include "bench/block_client.h"
 #include "bench/report.h"
 #include "bench/volume_model.h"
 #include "bench/workload.h"
@@ -26,9 +26,9 @@ class VolumeDriverHandler {
 
 // Sends and verifies the requests of one volume, and resends them after a reconnect. Failures and
 // reconnects are counted in `report`.
-class VolumeDriver final : private NbdClientHandler {
+class VolumeDriver final : private BlockClientHandler {
  public:
-  VolumeDriver(UringLoop& loop, const SocketAddress& address, const VolumeTarget& target,
+  VolumeDriver(UringLoop& loop, const ServerAddress& address, const VolumeTarget& target,
                VolumeDriverHandler& handler, Report& report);
 
   // The first connection is not retried.
@@ -58,18 +58,18 @@ class VolumeDriver final : private NbdClientHandler {
 
   void handle_connected(std::uint64_t export_size) override;
   [[nodiscard]] std::optional<std::size_t> get_reply_size(std::uint64_t cookie) const override;
-  void handle_reply(std::uint64_t cookie, nbd::ErrorNumber error, const Buffer& data) override;
+  void handle_reply(std::uint64_t cookie, const Status& status, const Buffer& data) override;
   void handle_disconnected(const Error& reason) override;
   void schedule_connect(Duration delay);
   void send_request(Request& request);
-  void check_reply(const Access& access, nbd::ErrorNumber error, const Buffer& data);
+  void check_reply(const Access& access, const Status& status, const Buffer& data);
   void record_failure(std::uint64_t& count, std::string_view message);
 
   UringLoop& loop_;
   std::string name_;
   VolumeDriverHandler& handler_;
   Report& report_;
-  NbdClient client_;
+  std::unique_ptr<BlockClient> client_;
   DataPattern pattern_;
   VolumeModel model_;
   State state_ = State::kOpening;

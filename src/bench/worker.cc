@@ -26,7 +26,7 @@ Worker::Worker(UringLoop& loop, std::uint64_t working_set_size, Duration timeout
       random_(loop.get_random()),
       arrival_timer_(loop) {}
 
-void Worker::add_volume(const SocketAddress& address, const VolumeTarget& target,
+void Worker::add_volume(const ServerAddress& address, const VolumeTarget& target,
                         std::size_t index) {
   auto driver = std::make_unique<VolumeDriver>(loop_, address, target,
                                                static_cast<VolumeDriverHandler&>(*this), report_);

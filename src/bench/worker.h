@@ -25,7 +25,7 @@ class Worker final : private VolumeDriverHandler {
   Worker(UringLoop& loop, std::uint64_t working_set_size, Duration timeout);
 
   // `index` is the volume's position among the targets of all workers.
-  void add_volume(const SocketAddress& address, const VolumeTarget& target, std::size_t index);
+  void add_volume(const ServerAddress& address, const VolumeTarget& target, std::size_t index);
   void open_volumes(Finish finish);
   void close_volumes(Finish finish);
   void prefill(Finish finish);

@@ -18,10 +18,11 @@ struct VolumeLabel {
 };
 
 struct VolumeTarget {
-  std::string server_uri;  // nbd://HOST[:PORT] or nbd+unix://?socket=PATH
+  std::string server_uri;  // See parse_server_uri.
   std::string name;
   VolumeLabel label;
   std::optional<VolumeState> state;  // Without it, data of any earlier run is accepted.
+  std::string subsystem_nqn;  // Only for NVMe.
 };
 
 struct WeightedSize {

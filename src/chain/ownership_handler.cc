@@ -7,6 +7,8 @@
 #include "base/probe.h"
 #include "chain/replies.h"
 #include "wire/codec.h"
+#include "wire/nvme_export.h"
+#include "wire/writer_description.h"
 
 namespace catena {
 namespace {
@@ -66,6 +68,10 @@ void OwnershipHandler::admit_requests() {
       append_attachment();
       continue;
     }
+    if (is_owner_deleted()) {
+      release_owner();
+      continue;
+    }
     if (table_.find_sessions() != nullptr &&
         std::holds_alternative<OwnershipRequest>(queue_.front().request)) {
       append_tag(OwnerTag{.kind = RecordKind::kEndSessions});
@@ -104,6 +110,10 @@ void OwnershipHandler::append(Record record) {
 
 bool OwnershipHandler::is_attachment_due() const {
   return log_.get_activation().spec().attachment_sequence() > table_.get_attachment_sequence();
+}
+
+bool OwnershipHandler::is_owner_deleted() const {
+  return is_deleted_export(log_.get_activation().spec(), table_.get_state().owner.process_id);
 }
 
 template <typename Tag>
@@ -243,7 +253,8 @@ OwnershipHandler::Result OwnershipHandler::execute_access(const OwnershipRequest
 OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipRequest& request) {
   const OwnerTable::State& state = table_.get_state();
   const std::uint64_t number = request.client_number();
-  if (log_.get_activation().spec().is_read_only()) {
+  if (const proto::VolumeSpec& spec = log_.get_activation().spec();
+      spec.is_read_only() || is_deleted_export(spec, request.process_id())) {
     return OwnershipReply::READ_ONLY;
   }
   if (state.owner.number == number && state.owner_token == request.session_token() &&
@@ -311,8 +322,8 @@ bool OwnershipHandler::is_valid(const OwnershipRequest& request) const {
 void OwnershipHandler::release_owner() {
   count_probe("chain.owner_released_by_head");
   const OwnerTable::Client& owner = table_.get_state().owner;
-  spdlog::info("volume={} releases its owner, process_id={} on {}: it has ended or does not answer",
-               position_.volume, owner.process_id, owner.gateway);
+  spdlog::info("volume={} releases its owner, {} on {}: it has ended or does not answer",
+               position_.volume, describe_process(owner.process_id), owner.gateway);
   append_tag(
       OwnerTag{.number = owner.number, .gateway = owner.gateway, .kind = RecordKind::kRelease});
 }

@@ -27,7 +27,9 @@ class OwnershipHandler {
   void handle_owner_answer(const proto::OwnerQuery& answer) { monitor_.handle_answer(answer); }
   // Admits a new attachment and the queued requests, unless the log cannot take a record.
   void admit_requests();
-  [[nodiscard]] bool has_queued_requests() const { return !queue_.empty() || is_attachment_due(); }
+  [[nodiscard]] bool has_queued_requests() const {
+    return !queue_.empty() || is_attachment_due() || is_owner_deleted();
+  }
 
   // Returns the table as of the last record.
   [[nodiscard]] const OwnerTable& get_table() const { return table_; }
@@ -43,6 +45,8 @@ class OwnershipHandler {
   };
 
   [[nodiscard]] bool is_attachment_due() const;
+  // Returns whether the owner is an NVMe export that has been deleted.
+  [[nodiscard]] bool is_owner_deleted() const;
   template <typename Tag>
   void append_tag(const Tag& tag);
   void append_attachment();

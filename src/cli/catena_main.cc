@@ -51,6 +51,7 @@ int main(int argument_count, char** arguments) {
   catena::add_admin_commands(program);
   catena::add_image_commands(program);
   catena::add_qemu_command(program);
+  catena::add_nvme_commands(program);
   catena::add_process_commands(program);
   catena::add_deployment_commands(program);
   catena::add_role_commands(program);

@@ -61,6 +61,7 @@ nlohmann::ordered_json describe_node(const LocalNode& node) {
   add_if_set("nbd_uri", node.config.gateway.nbd_address, "nbd://");
   add_if_set("nbd_socket", node.config.gateway.nbd_socket);
   add_if_set("nbd_tls_address", node.config.gateway.nbd_tls_address);
+  add_if_set("nvme_address", node.config.gateway.nvme_address);
   add_if_set("admin_address",
              node.role == "config" ? node.config.get_own_replica().admin_address : "");
   add_if_set("metrics_address", node.role == "etcd" ? "" : node.config.metrics_address);

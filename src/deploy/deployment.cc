@@ -88,7 +88,7 @@ Status write_operator_files(const ClusterSecrets& secrets, const std::vector<Pla
       };
       cluster.gateways.push_back({node.config.id, resolve_path(gateway.nbd_socket),
                                   gateway.nbd_address, gateway.nbd_tls_address,
-                                  resolve_path(gateway.nbd_socket_link)});
+                                  resolve_path(gateway.nbd_socket_link), gateway.nvme_address});
     }
   }
   CATENA_RETURN_IF_ERROR(create_private_directory(directory / "operator"));

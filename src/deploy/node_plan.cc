@@ -13,6 +13,7 @@ namespace {
 
 // Offsets from a host's base port. docs/deployment.md lists the resulting ports.
 constexpr std::uint32_t kConfigPortOffset = 0;
+constexpr std::uint32_t kNvmePortOffset = 9;
 constexpr std::uint32_t kGatewayPortOffset = 10;
 constexpr std::uint32_t kPortsPerGateway = 3;
 constexpr std::uint32_t kServerPortOffset = 100;
@@ -171,9 +172,13 @@ class NodePlanner {
       config.gateway.nbd_socket_link = config.data_directory.parent_path() / "nbd.sock";
     }
     config.gateway.nbd_tls_address = claim_address(host, host.address, port);
+    const std::string loopback_host = is_loopback(host) ? host.address : "127.0.0.1";
     if (options.nbd_loopback.value_or(false)) {
-      config.gateway.nbd_address =
-          claim_address(host, is_loopback(host) ? host.address : "127.0.0.1", port + 1);
+      config.gateway.nbd_address = claim_address(host, loopback_host, port + 1);
+    }
+    if (index == 0) {
+      config.gateway.nvme_address =
+          claim_address(host, loopback_host, options.base_port + kNvmePortOffset);
     }
   }
 

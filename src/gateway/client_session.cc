@@ -5,6 +5,7 @@
 #include "base/block.h"
 #include "base/check.h"
 #include "base/probe.h"
+#include "wire/nvme_export.h"
 
 namespace catena {
 namespace {
@@ -143,6 +144,7 @@ void ClientSession::send_operation(OwnershipRequest::Operation operation) {
     request.set_handover_index(record.handover_index());
     request.set_owner_silence_ms(owner_silence_ms_);
     request.set_process_id(record.identity().process_id());
+    request.set_never_expires(is_export_process(request.process_id()));
   } else if (operation == OwnershipRequest::RELEASE) {
     write_window.suspend();
     if (record.client_number() == 0) {
@@ -160,6 +162,9 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
   }
   table_version_ = reply.table_version();
   owner_silence_ms_ = reply.owner_silence_ms();
+  if (succeed_export(reply)) {
+    return;
+  }
   switch (reply.result()) {
     case OwnershipReply::OK:
       finish_operation(reply);
@@ -197,6 +202,10 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
       }
       end_hold();
       write_window.resume(LogIndex{reply.acquire_index()});
+      if (record.identity().has_handover()) {
+        record.mutable_identity()->clear_has_handover();
+        save_record();
+      }
       return;
     case OwnershipRequest::ACCESS:
       record.set_first_access_index(reply.commit_index());
@@ -222,6 +231,36 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
       }
     });
   }
+}
+
+// The export itself precedes this client if the gateway has lost its record.
+bool ClientSession::is_preceding_export(const proto::Writer& writer) const {
+  const proto::ClientIdentity& identity = record.identity();
+  if (!is_export_process(writer.process_id()) || !is_export_process(identity.process_id())) {
+    return false;
+  }
+  return writer.process_id() == identity.process_id()
+             ? NodeId{writer.gateway()} == strip_shard(context_.node)
+             : identity.has_handover() && writer.process_id() < identity.process_id();
+}
+
+// The handover is made only now, because one that preceded the migration would end with the first
+// write of a source that had not written yet. See choose_operation for the window.
+bool ClientSession::succeed_export(const OwnershipReply& reply) {
+  const bool is_prevented_by_predecessors =
+      (reply.result() == OwnershipReply::HELD ||
+       (reply.result() == OwnershipReply::OUTDATED && is_preceding_export(reply.last_writer()))) &&
+      (!reply.has_owner() || is_preceding_export(reply.owner()));
+  if (reply.operation() != OwnershipRequest::ACQUIRE || !is_prevented_by_predecessors ||
+      !write_window.is_empty() || !handler_.has_active_connection(*this)) {
+    return false;
+  }
+  count_probe("gateway.export_succeeded");
+  record.set_handover_index(reply.commit_index());
+  record.set_commit_epoch(reply.epoch());
+  record.set_commit_index(reply.commit_index());
+  save_record();
+  return true;
 }
 
 void ClientSession::start_retry_timer(Duration delay) {

@@ -107,6 +107,9 @@ class ClientSession {
   [[nodiscard]] std::optional<proto::OwnershipRequest::Operation> choose_operation() const;
   void send_operation(proto::OwnershipRequest::Operation operation);
   void finish_operation(const proto::OwnershipReply& reply);
+  // Gives an NVMe export a handover, and returns true, if only its predecessors prevent its write.
+  bool succeed_export(const proto::OwnershipReply& reply);
+  [[nodiscard]] bool is_preceding_export(const proto::Writer& writer) const;
   void handle_held_write(const proto::OwnershipReply& reply);
   void handle_outdated_write(const proto::OwnershipReply& reply);
   void start_retry_timer(Duration delay);

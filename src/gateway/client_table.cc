@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "wire/nvme_export.h"
 
 namespace catena {
 namespace {
@@ -216,7 +217,10 @@ void ClientTable::watch_process(ClientSession& session, Duration delay) {
 
 bool ClientTable::check_process(ClientSession& session) {
   const ClientIdentity& identity = session.record.identity();
+  // An NVMe export lasts until it is deleted.
   if (session.connection_count > 0 ||
+      (is_export_process(identity.process_id()) &&
+       !is_deleted_export(volume_.spec(), identity.process_id())) ||
       context_.client_store.is_process_running(identity.process()) ||
       context_.client_store.is_process_running(identity.program())) {
     return true;

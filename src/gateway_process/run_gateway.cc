@@ -28,14 +28,15 @@ struct Endpoint {
   SocketAddress address;
   bool requires_tls = false;
   bool is_owner_only = false;
+  bool is_nvme = false;
 };
 
 // The kernel reports user 0 for a socket that has been closed.
-Status check_peer_is_owner(const FileDescriptor& socket) {
+Status check_peer_is_owner(const FileDescriptor& socket, std::string_view setting) {
   CATENA_ASSIGN_OR_RETURN(const std::optional<PeerSocket> peer, query_peer_socket(socket));
   if (!peer || peer->inode == 0 || (peer->user != ::geteuid() && peer->user != 0)) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "gateway.nbd_owner_only admits only root and user {}", ::geteuid());
+                      "{} admits only root and user {}", setting, ::geteuid());
   }
   return {};
 }
@@ -50,6 +51,18 @@ Result<SocketAddress> resolve_tls_address(const std::string& host_and_port) {
   return address;
 }
 
+// `advice` continues the message about an address that other hosts could reach.
+Result<SocketAddress> parse_loopback_address(std::string_view setting, const std::string& text,
+                                             std::string_view advice) {
+  CATENA_ASSIGN_OR_RETURN(const auto address, SocketAddress::parse_tcp(text));
+  if (!address.is_local()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}={} has no authentication and must be a loopback address; {}", setting,
+                      text, advice);
+  }
+  return address;
+}
+
 Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
   std::vector<Endpoint> endpoints;
   if (!settings.nbd_socket.empty()) {
@@ -58,13 +71,9 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
     endpoints.push_back({address});
   }
   if (!settings.nbd_address.empty()) {
-    CATENA_ASSIGN_OR_RETURN(const auto address, SocketAddress::parse_tcp(settings.nbd_address));
-    if (!address.is_local()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "gateway.nbd_address={} has no authentication and must be a loopback "
-                        "address; use gateway.nbd_tls_address for remote clients",
-                        settings.nbd_address);
-    }
+    CATENA_ASSIGN_OR_RETURN(const auto address,
+                            parse_loopback_address("gateway.nbd_address", settings.nbd_address,
+                                                   "use gateway.nbd_tls_address for remote clients"));
     endpoints.push_back({.address = address, .is_owner_only = settings.nbd_owner_only});
   }
   if (!settings.nbd_tls_address.empty()) {
@@ -82,6 +91,12 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
                       "none of gateway.nbd_socket, gateway.nbd_address and gateway.nbd_tls_address "
                       "is set");
   }
+  if (!settings.nvme_address.empty()) {
+    CATENA_ASSIGN_OR_RETURN(const auto address,
+                            parse_loopback_address("gateway.nvme_address", settings.nvme_address,
+                                                   "run a gateway on each host that attaches"));
+    endpoints.push_back({.address = address, .is_nvme = true});
+  }
   return endpoints;
 }
 
@@ -96,8 +111,8 @@ class GatewayProcess {
       CATENA_ASSIGN_OR_RETURN(
           shards_.emplace_back(),
           Shard::create(config, index, *client_file_,
-                        [this](const std::string& name) -> nbd::Server& {
-                          return *shards_[get_shard_index(name, shards_.size())]->server;
+                        [this](const std::string& name) -> Shard& {
+                          return *shards_[get_shard_index(name, shards_.size())];
                         }));
     }
     return {};
@@ -122,7 +137,7 @@ class GatewayProcess {
     for (const auto& shard : shards_) {
       sources.push_back({shard->loop.get(), [&shard](MetricsWriter& writer) {
                            write_gateway_metrics(writer, shard->gateway->get_statistics(),
-                                                 shard->server->get_statistics(),
+                                                 shard->statistics,
                                                  *shard->memory_budget);
                          }});
     }
@@ -151,11 +166,15 @@ class GatewayProcess {
   void assign_connection(FileDescriptor socket, const Endpoint& endpoint) {
     const bool requires_tls = endpoint.requires_tls;
     Shard& shard = *shards_[accepted_count_++ % shards_.size()];
+    if (endpoint.is_nvme) {
+      assign_nvme_connection(std::move(socket), shard);
+      return;
+    }
     const auto add_connection = [&shard, requires_tls](FileDescriptor client,
                                                        proto::ClientIdentity identity) {
       shard.loop->post([&shard, requires_tls, client = std::move(client),
                         identity = std::move(identity)]() mutable {
-        shard.server->add_connection(std::move(client), requires_tls, std::move(identity));
+        shard.nbd_server->add_connection(std::move(client), requires_tls, std::move(identity));
       });
     };
     if (requires_tls && !endpoint.address.is_unix()) {
@@ -166,18 +185,38 @@ class GatewayProcess {
     }
     identification_loop_->get().post([this, add_connection, is_owner_only = endpoint.is_owner_only,
                                       socket = std::move(socket)]() mutable {
-      const Status access = is_owner_only ? check_peer_is_owner(socket) : Status();
+      const Status access = is_owner_only ? check_peer_is_owner(socket, "gateway.nbd_owner_only") : Status();
       Result<proto::ClientIdentity> identity =
           access ? peer_finder_.identify_peer(socket) : std::unexpected(access.error());
       if (identity) {
         add_connection(std::move(socket), *std::move(identity));
-      } else if (const TimePoint now = identification_loop_->get().get_time();
-                 now >= next_refusal_log_time_) {
-        next_refusal_log_time_ = now + kRefusalLogInterval;
-        spdlog::warn("closing a connection whose client is not identified or not permitted: {}",
-                     identity.error().message);
+      } else {
+        log_refusal(identity.error());
       }
     });
+  }
+
+  // NVMe has no authentication, and the kernel's sockets belong to root.
+  void assign_nvme_connection(FileDescriptor socket, Shard& shard) {
+    identification_loop_->get().post([this, &shard, socket = std::move(socket)]() mutable {
+      if (const Status access = check_peer_is_owner(socket, "gateway.nvme_address"); !access) {
+        log_refusal(access.error());
+        return;
+      }
+      shard.loop->post([&shard, socket = std::move(socket)]() mutable {
+        shard.nvme_server->add_connection(std::move(socket));
+      });
+    });
+  }
+
+  // Runs on the identification loop.
+  void log_refusal(const Error& cause) {
+    if (const TimePoint now = identification_loop_->get().get_time();
+        now >= next_refusal_log_time_) {
+      next_refusal_log_time_ = now + kRefusalLogInterval;
+      spdlog::warn("closing a connection whose client is not identified or not permitted: {}",
+                   cause.message);
+    }
   }
 
   std::vector<std::unique_ptr<Shard>> shards_;
@@ -207,7 +246,7 @@ Status run_gateway(const NodeConfig& config) {
       const auto metrics_server,
       start_metrics_server(config.metrics_address, config.id, process.get_metrics_sources()));
   for (const Endpoint& endpoint : endpoints) {
-    spdlog::info("serving NBD on {}{}", endpoint.address.to_string(),
+    spdlog::info("serving {} on {}{}", endpoint.is_nvme ? "NVMe/TCP" : "NBD", endpoint.address.to_string(),
                  endpoint.requires_tls ? " with TLS" : "");
   }
   ::sd_notify(0, "READY=1");

@@ -14,11 +14,11 @@ std::uint32_t get_shard_index(const std::string& export_name, std::uint32_t shar
 
 Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint32_t index,
                                              ClientFile& client_file,
-                                             nbd::Server::ServerSelector select_server) {
+                                             const Selector& select_shard) {
   auto shard = std::make_unique<Shard>();
   CATENA_ASSIGN_OR_RETURN(shard->loop, UringLoop::create(config.max_poll_duration));
   CATENA_ASSIGN_OR_RETURN(shard->transport, create_node_transport(*shard->loop, config, index));
-  shard->memory_budget = std::make_unique<nbd::MemoryBudget>(*shard->loop);
+  shard->memory_budget = std::make_unique<MemoryBudget>(*shard->loop);
   shard->client_store = client_file.create_store(
       *shard->loop, [index, count = config.gateway.thread_count](const std::string& name) {
         return get_shard_index(name, count) == index;
@@ -31,16 +31,20 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
                      .config_replicas = get_config_nodes(config),
                      .credentials_callback =
                          [self = shard.get()](const auto& credentials) {
-                           self->server->set_credentials(credentials);
+                           self->nbd_server->set_credentials(credentials);
                          },
                      .certificate_expiry_time = find_certificate_expiry(config.credentials),
                      .take_refused_identities =
-                         [self = shard.get()] { return self->server->take_refused_identities(); }});
-  shard->server = std::make_unique<nbd::Server>(*shard->loop, *shard->gateway,
-                                                *shard->memory_budget, std::move(select_server));
+                         [self = shard.get()] { return self->nbd_server->take_refused_identities(); }});
+  shard->nbd_server = std::make_unique<nbd::Server>(
+      *shard->loop, *shard->gateway, *shard->memory_budget, shard->statistics,
+      [=](const std::string& name) -> nbd::Server& { return *select_shard(name).nbd_server; });
+  shard->nvme_server = std::make_unique<nvme::Server>(
+      *shard->loop, *shard->gateway, *shard->memory_budget, shard->statistics,
+      [=](const std::string& name) -> nvme::Server& { return *select_shard(name).nvme_server; });
   if (!config.gateway.nbd_tls_address.empty()) {
     const CredentialFiles& files = config.credentials;
-    CATENA_RETURN_IF_ERROR(shard->server->initialize_tls(
+    CATENA_RETURN_IF_ERROR(shard->nbd_server->initialize_tls(
         {files.ca_file, files.certificate_file, files.private_key_file}));
   }
   return shard;
@@ -49,7 +53,8 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
 void Shard::run(std::latch& stopped) {
   loop->run();
   stopped.arrive_and_wait();
-  server.reset();
+  nbd_server.reset();
+  nvme_server.reset();
   gateway.reset();
   memory_budget.reset();
   transport.reset();

@@ -1,1 +1,1 @@
-catena_add_component(nbd DEPENDS catena_gateway OpenSSL::SSL TEST_DEPENDS catena_sim_runtime)
+catena_add_component(nbd DEPENDS catena_front_end OpenSSL::SSL TEST_DEPENDS catena_sim_runtime)

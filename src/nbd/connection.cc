@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/probe.h"
+#include "front_end/io_failure.h"
 #include "io/socket.h"
 
 namespace catena::nbd {
@@ -16,8 +17,6 @@ constexpr std::size_t kMaxRequestCount = 512;
 constexpr std::size_t kMaxBufferedBytes = 8 * kMiB;
 // A storage server reports at most 16,384 intervals, which are then encoded as extents.
 constexpr std::size_t kMaxBlockStatusBytes = 512 * kKiB;
-// A client that transfers this much is slow, and not stalled.
-constexpr std::uint64_t kMinProgressBytes = kMiB;
 
 // The kernel reports what a socket holds, but not what a proxy before it does.
 constexpr std::uint64_t kMaxProxyBacklogBytes = 16 * kMiB;
@@ -71,32 +70,19 @@ unsigned get_permitted_flags(Command command) {
   }
 }
 
-struct Failure {
-  ErrorNumber error;
-  std::string_view cause;
-};
-
-Failure describe_failure(const IoResult& result, Command command) {
-  const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
-  switch (result.status) {
-    case IoStatus::kOutOfRange:
-      return {is_write ? ErrorNumber::kNoSpace : ErrorNumber::kInvalid,
-              "the range ends beyond the volume"};
-    case IoStatus::kReadOnly:
-      return {ErrorNumber::kPermission, "the volume is read-only"};
-    case IoStatus::kNotOwner:
-      return {ErrorNumber::kPermission, result.cause};
-    case IoStatus::kRolledBack:
-      return {ErrorNumber::kIo,
-              "the volume has lost writes since this client opened it; restart the client"};
-    case IoStatus::kNoSpace:
-      return {ErrorNumber::kNoSpace, "a storage server of the volume is full"};
-    case IoStatus::kDamaged:
-      return {ErrorNumber::kIo, "every copy of a block is damaged"};
-    case IoStatus::kDeleted:
-      return {ErrorNumber::kIo, "the volume is deleted"};
+// Requires a command that reaches the volume.
+GuestCommand get_guest_command(Command command) {
+  switch (command) {
+    case Command::kRead:
+      return GuestCommand::kRead;
+    case Command::kWrite:
+      return GuestCommand::kWrite;
+    case Command::kTrim:
+      return GuestCommand::kTrim;
+    case Command::kWriteZeroes:
+      return GuestCommand::kWriteZeroes;
     default:
-      return {ErrorNumber::kInvalid, "the range is empty or not aligned to 512 bytes"};
+      return GuestCommand::kBlockStatus;
   }
 }
 
@@ -104,7 +90,7 @@ Failure describe_failure(const IoResult& result, Command command) {
 
 Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state,
                        proto::VolumeSpec volume, MemoryBudget& memory_budget,
-                       ServerStatistics& statistics, Handler& handler)
+                       FrontEndStatistics& statistics, Handler& handler)
     : loop_(loop),
       statistics_(statistics),
       handler_(handler),
@@ -198,17 +184,11 @@ bool Connection::has_marked_backlog() {
   return transferred_bytes_ < backlog_end_;
 }
 
-int Connection::count_stalled_checks() {
-  const std::uint64_t progress = received_bytes_ + stream_.get_input_size() + total_reply_bytes_ -
-                                 std::min(stream_.get_queued_bytes(), queued_reply_bytes_);
-  const bool is_waiting_for_client = (pending_memory_ && !is_paused_) || !queued_replies_.empty();
-  if (is_waiting_for_client && progress < progress_mark_ + kMinProgressBytes &&
-      memory_account_.is_blocking_others()) {
-    return ++stalled_check_count_;
-  }
-  progress_mark_ = progress;
-  stalled_check_count_ = 0;
-  return 0;
+bool Connection::check_stalled() {
+  const bool is_waiting_for_client = (pending_memory_ && !is_paused_) || !reply_memory_.is_empty();
+  return stall_detector_.check_stalled(
+      received_bytes_ + stream_.get_input_size() + reply_memory_.get_sent_bytes(),
+      is_waiting_for_client && memory_account_.is_blocking_others());
 }
 
 void Connection::handle_spec_changed() {
@@ -223,7 +203,7 @@ bool Connection::has_capacity() const {
          !is_waiting_for_memory_ && !(split_request_ && request_count_ > 0) &&
          (pending_request_ ||
           (request_count_ < kMaxRequestCount &&
-           stream_.get_queued_bytes() < queued_reply_bytes_ + kMaxUnreservedReplyBytes &&
+           reply_memory_.get_unreserved_bytes() < kMaxUnreservedReplyBytes &&
            memory_account_.get_reserved_bytes() < kMaxBufferedBytes));
 }
 
@@ -246,11 +226,7 @@ void Connection::handle_output_sent() {
   if (backlog_ != nullptr) {
     backlog_->handle_output_sent();
   }
-  while (!queued_replies_.empty() &&
-         queued_reply_bytes_ - queued_replies_.front().byte_count >= stream_.get_queued_bytes()) {
-    queued_reply_bytes_ -= queued_replies_.front().byte_count;
-    queued_replies_.pop_front();
-  }
+  reply_memory_.release_sent_replies();
   if (is_waiting_for_memory_ && (split_request_ || reserve_memory())) {
     handle_memory_granted();
   } else {
@@ -368,7 +344,7 @@ bool Connection::read_request() {
     execute_request(request, *std::move(payload));
   }
   if (pending_memory_) {  // The request was answered at once.
-    hold_reply_memory(take_pending_memory(), queued_bytes);
+    reply_memory_.hold_memory(take_pending_memory(), queued_bytes);
   }
   return true;
 }
@@ -394,8 +370,7 @@ bool Connection::reserve_memory() {
   const Request& request = pending_request_.value();
   std::size_t byte_count = kRequestOverheadBytes + get_payload_memory(request);
   if (request.command.get() == Command::kWrite) {
-    // A payload keeps its receive buffer allocated, with whatever arrived between two writes.
-    byte_count += std::min<std::uint64_t>(received_bytes_ - last_write_end_, Stream::kReceiveSize);
+    byte_count += get_pinned_input_bytes(received_bytes_ - last_write_end_);
   }
   if (auto memory = memory_account_.reserve(byte_count)) {
     pending_memory_.emplace(*std::move(memory));
@@ -408,15 +383,6 @@ MemoryBudget::Reservation Connection::take_pending_memory() {
   MemoryBudget::Reservation memory = std::move(pending_memory_.value());
   pending_memory_.reset();
   return memory;
-}
-
-void Connection::hold_reply_memory(MemoryBudget::Reservation memory, std::size_t queued_bytes) {
-  const std::size_t byte_count = stream_.get_queued_bytes() - queued_bytes;
-  if (byte_count > 0) {  // A closed stream drops its output.
-    queued_replies_.push_back({byte_count, std::move(memory)});
-    queued_reply_bytes_ += byte_count;
-    total_reply_bytes_ += byte_count;
-  }
 }
 
 bool Connection::check_predecessors() {
@@ -495,9 +461,8 @@ void Connection::execute_request(const Request& request, Buffer payload) {
       break;
     case Command::kCache:
       if (offset > volume_size || length > volume_size - offset) {
-        const Failure failure =
-            describe_failure({.status = IoStatus::kOutOfRange}, Command::kCache);
-        send_error(request, failure.error, failure.cause);
+        send_error(request, ErrorNumber::kInvalid,
+                   describe_failure({.status = IoStatus::kOutOfRange}, Access::kRead).cause);
         break;
       }
       [[fallthrough]];
@@ -533,8 +498,8 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
   --request_count_;
   const std::size_t queued_bytes = stream_.get_queued_bytes();
   if (result.status == IoStatus::kOk) {
-    statistics_.commands[std::to_underlying(command)].add_request(request.length.get(),
-                                                                  loop_.get_time() - start_time);
+    statistics_.get_command(get_guest_command(command))
+        .add_request(request.length.get(), loop_.get_time() - start_time);
     if (is_modifying(command)) {
       held_replies_.push_back(request);
       release_write_replies();
@@ -542,14 +507,16 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
       writer_.send_success(request, result, sent_bytes);
     }
   } else {
-    const Failure failure = describe_failure(result, command);
-    send_error(request, failure.error, failure.cause);
+    // A trim beyond the end fails as a read does.
+    const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
+    const IoFailure failure = describe_failure(result, is_write ? Access::kWrite : Access::kRead);
+    send_error(request, static_cast<ErrorNumber>(failure.error_number), failure.cause);
     if (!std::exchange(has_logged_failure_, true) && handler_.has_log_budget()) {
       spdlog::warn("first failed request of a connection to volume {}: offset={} length={}: {}",
                    volume_.name(), request.offset.get(), request.length.get(), failure.cause);
     }
   }
-  hold_reply_memory(std::move(memory), queued_bytes);
+  reply_memory_.hold_memory(std::move(memory), queued_bytes);
   if (phase_ == Phase::kDraining && request_count_ == 0) {
     close_stream();
   }
@@ -597,7 +564,7 @@ void Connection::send_held_replies(std::size_t reply_count) {
 }
 
 void Connection::send_error(const Request& request, ErrorNumber error, std::string_view message) {
-  ++statistics_.error_counts[error];
+  ++statistics_.error_counts[static_cast<int>(error)];
   writer_.send_error(
       request, error,
       fmt::format("offset={} length={}: {}", request.offset.get(), request.length.get(), message));

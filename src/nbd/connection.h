@@ -1,17 +1,15 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 
+#include "front_end/request_memory.h"
 #include "gateway/attachment.h"
 #include "io/stream.h"
 #include "nbd/backlog.h"
 #include "nbd/keepalive.h"
-#include "nbd/memory_budget.h"
 #include "nbd/negotiation.h"
 #include "nbd/reply_writer.h"
-#include "nbd/statistics.h"
 
 namespace catena::nbd {
 
@@ -34,7 +32,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
 
   // Reads no request before start. `volume` is what the client has been told.
   Connection(UringLoop& loop, DetachedStream stream, ClientState state, proto::VolumeSpec volume,
-             MemoryBudget& memory_budget, ServerStatistics& statistics, Handler& handler);
+             MemoryBudget& memory_budget, FrontEndStatistics& statistics, Handler& handler);
 
   // Disconnects if `attachment` is null.
   void attach(std::unique_ptr<Attachment> attachment);
@@ -49,9 +47,8 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // Makes the first write of `successor` wait for the requests that its client has sent here. A TCP
   // client may have abandoned them without any sign, because its FIN waits behind them or was lost.
   void mark_backlog(Connection& successor);
-  // Called periodically. Returns for how many calls in a row the client has kept memory from other
-  // connections, by not sending a payload or not reading its replies.
-  int count_stalled_checks();
+  // See StalledClientDetector.
+  bool check_stalled();
   [[nodiscard]] bool has_dead_client_host() const {
     return state_.principal && !is_identified(state_.identity) &&
            is_client_host_dead(stream_.get_socket());
@@ -60,9 +57,6 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   [[nodiscard]] const ClientState& get_state() const { return state_; }
 
  private:
-  // The memory of a request without its payload, and of a reply with an error message.
-  static constexpr std::size_t kRequestOverheadBytes = kKiB;
-
   void handle_input() override;
   void handle_output_sent() override;
   bool handle_hangup(ByteSpan input) override;
@@ -88,8 +82,6 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // Returns false, and pauses the connection, while pending_request_ waits for memory.
   bool reserve_memory();
   MemoryBudget::Reservation take_pending_memory();
-  // Keeps `memory` until the socket has accepted the output that was queued after `queued_bytes`.
-  void hold_reply_memory(MemoryBudget::Reservation memory, std::size_t queued_bytes);
   // Returns false, and pauses the connection, while it may not start to write.
   bool check_predecessors();
   // Returns whether `other` reads requests for the same session.
@@ -111,9 +103,6 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void send_error(const Request& request, ErrorNumber error, std::string_view message);
 
   // In split_request.cc.
-  // Returns whether slow or stalled volumes hold the queued pool, and this connection holds
-  // nothing.
-  [[nodiscard]] bool is_memory_blocked() const;
   // Limits pending_request_ to one extent, which fits the private pool, while memory is blocked.
   void limit_block_status();
   [[nodiscard]] bool must_split_request() const;
@@ -130,7 +119,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void close_stream();
 
   UringLoop& loop_;
-  ServerStatistics& statistics_;
+  FrontEndStatistics& statistics_;
   Handler& handler_;
   ClientState state_;
   proto::VolumeSpec volume_;
@@ -173,19 +162,12 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   std::optional<SplitRequest> split_request_;  // The progress of pending_request_.
   Timer part_timer_{loop_};
 
-  struct QueuedReply {
-    std::size_t byte_count;
-    MemoryBudget::Reservation memory;
-  };
   MemoryBudget::Account memory_account_;
   std::optional<MemoryBudget::Reservation> pending_memory_;  // Of pending_request_.
   bool is_waiting_for_memory_ = false;
   std::uint64_t last_write_end_ = 0;  // A value of received_bytes_.
-  std::deque<QueuedReply> queued_replies_;
-  std::size_t queued_reply_bytes_ = 0;
-  std::uint64_t total_reply_bytes_ = 0;
-  std::uint64_t progress_mark_ = 0;  // The bytes transferred when stalled_check_count_ was reset.
-  int stalled_check_count_ = 0;
+  ReplyMemory reply_memory_{stream_};
+  StalledClientDetector stall_detector_;
 };
 
 }  // namespace catena::nbd

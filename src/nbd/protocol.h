@@ -159,6 +159,7 @@ inline constexpr std::uint16_t kCommandDontFragment = 1U << 2U;
 inline constexpr std::uint16_t kCommandRequestOne = 1U << 3U;
 inline constexpr std::uint16_t kCommandFastZero = 1U << 4U;
 
+// The values of errno on Linux.
 enum class ErrorNumber : std::uint32_t {
   kNone = 0,
   kPermission = 1,

@@ -1,7 +1,5 @@
 #include "nbd/server.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -14,22 +12,18 @@ namespace {
 constexpr std::size_t kMaxTlsNegotiationCount = 1024;
 constexpr std::size_t kMaxLocalNegotiationCount = 4096;
 constexpr std::ptrdiff_t kMaxListingsPerTenant = 4;
-constexpr Duration kStallCheckInterval = 1s;
-constexpr int kMaxStalledCheckCount = 10;
-constexpr double kLogLinesPerSecond = 2;
-constexpr double kMaxLogBurst = 20;
 
 }  // namespace
 
 Server::Server(UringLoop& loop, VolumeDirectory& directory, MemoryBudget& memory_budget,
-               ServerSelector select_server)
+               FrontEndStatistics& statistics, ServerSelector select_server)
     : loop_(loop),
       directory_(directory),
       memory_budget_(memory_budget),
+      statistics_(statistics),
       select_server_(std::move(select_server)),
-      log_budget_(kLogLinesPerSecond, kMaxLogBurst, loop.get_time()),
+      log_budget_(loop),
       stall_timer_(loop) {
-  log_budget_.fill();
   close_stalled_connections();
 }
 
@@ -108,7 +102,7 @@ void Server::close_stalled_connections() {
   std::vector<Connection*> dead;
   for (const auto& [volume, connections] : connections_) {
     for (const auto& connection : connections) {
-      if (connection->count_stalled_checks() >= kMaxStalledCheckCount) {
+      if (connection->check_stalled()) {
         stalled.push_back(connection.get());
       } else if (connection->has_dead_client_host()) {
         dead.push_back(connection.get());
@@ -119,17 +113,13 @@ void Server::close_stalled_connections() {
     remove_connection(connection);
   }
   for (Connection* connection : stalled) {
-    spdlog::warn(
-        "closing a connection to volume id={}: others have waited {} s for its memory, and its "
-        "client neither finishes its write nor reads its replies",
-        connection->get_volume_id(), kMaxStalledCheckCount);
-    ++statistics_.stalled_connection_count;
+    report_stalled_client(connection->get_volume_id(), statistics_);
     remove_connection(connection);
   }
   for (const VolumeId volume : connections_ | std::views::keys) {
     start_waiting_connections(volume);
   }
-  stall_timer_.start(kStallCheckInterval, [this] { close_stalled_connections(); });
+  stall_timer_.start(StalledClientDetector::kCheckInterval, [this] { close_stalled_connections(); });
 }
 
 void Server::transfer_negotiation(Negotiation* negotiation, DetachedStream stream,

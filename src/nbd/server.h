@@ -6,13 +6,11 @@
 #include <memory>
 #include <vector>
 
-#include "base/token_bucket.h"
+#include "front_end/log_budget.h"
 #include "gateway/volume_directory.h"
 #include "nbd/authenticator.h"
 #include "nbd/connection.h"
-#include "nbd/memory_budget.h"
 #include "nbd/negotiation.h"
-#include "nbd/statistics.h"
 
 namespace catena::nbd {
 
@@ -23,7 +21,7 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   using ServerSelector = std::function<Server&(const std::string& export_name)>;
 
   Server(UringLoop& loop, VolumeDirectory& directory, MemoryBudget& memory_budget,
-         ServerSelector select_server);
+         FrontEndStatistics& statistics, ServerSelector select_server);
 
   // Must succeed before a connection that requires TLS is added.
   Status initialize_tls(const CertificateFiles& files) {
@@ -36,8 +34,6 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   }
   // A client without TLS may open every volume.
   void add_connection(FileDescriptor socket, bool requires_tls, proto::ClientIdentity identity);
-
-  [[nodiscard]] const ServerStatistics& get_statistics() const { return statistics_; }
 
  private:
   using ConnectionList = std::vector<std::unique_ptr<Connection>>;
@@ -54,7 +50,7 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   const ConnectionList& get_connections(VolumeId volume) override {
     return connections_.at(volume);
   }
-  bool has_log_budget() override { return log_budget_.try_consume(1, loop_.get_time()); }
+  bool has_log_budget() override { return log_budget_.try_consume(); }
   void remove_connection(Connection* connection) override;
 
   template <typename... Arguments>
@@ -66,12 +62,12 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   UringLoop& loop_;
   VolumeDirectory& directory_;
   MemoryBudget& memory_budget_;
+  FrontEndStatistics& statistics_;
   ServerSelector select_server_;
   Authenticator authenticator_;
-  ServerStatistics statistics_;
   absl::flat_hash_map<Negotiation*, std::unique_ptr<Negotiation>> negotiations_;
   absl::flat_hash_map<VolumeId, ConnectionList> connections_;  // Oldest first.
-  TokenBucket log_budget_;
+  LogBudget log_budget_;
   Timer stall_timer_;
 };
 

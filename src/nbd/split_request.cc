@@ -1,28 +1,14 @@
 // Volumes whose chains are slow or have stalled can hold the whole queued pool. A Connection then
 // runs a large read or write in parts, one at a time, that fit the other pools.
-#include <algorithm>
-
 #include "base/probe.h"
 #include "nbd/connection.h"
 
 namespace catena::nbd {
-namespace {
-
-constexpr std::size_t kMaxPartLength = kMiB;
-constexpr std::size_t kMinPartLength = MemoryBudget::kPrivateBytes / 2;
-
-}  // namespace
-
-bool Connection::is_memory_blocked() const {
-  const auto is_blocking = [this](VolumeId other) { return memory_account_.is_blocked_by(other); };
-  return memory_account_.get_reserved_bytes() == 0 && memory_account_.is_queued_pool_stalled() &&
-         attachment_->has_delayed_volume(is_blocking);
-}
 
 // The protocol lets a reply describe less than the requested range.
 void Connection::limit_block_status() {
   Request& request = pending_request_.value();
-  if (request.command.get() == Command::kBlockStatus && is_memory_blocked()) {
+  if (request.command.get() == Command::kBlockStatus && is_memory_blocked(memory_account_, *attachment_)) {
     request.flags = static_cast<std::uint16_t>(request.flags.get() | kCommandRequestOne);
   }
 }
@@ -33,7 +19,7 @@ bool Connection::must_split_request() const {
   const std::uint64_t length = request.length.get();
   const std::uint64_t volume_size = attachment_->get_spec().size_bytes();
   return (request.command.get() == Command::kRead || request.command.get() == Command::kWrite) &&
-         is_memory_blocked() && describe_request_error(request).empty() && length != 0 &&
+         is_memory_blocked(memory_account_, *attachment_) && describe_request_error(request).empty() && length != 0 &&
          (offset | length) % kSectorSize == 0 && offset < volume_size &&
          length <= volume_size - offset;
 }
@@ -49,13 +35,11 @@ bool Connection::start_request_part() {
     split_request_ = SplitRequest{.start_time = loop_.get_time()};
   }
   SplitRequest& split = *split_request_;
-  for (std::size_t limit = kMaxPartLength; !pending_memory_ && limit >= kMinPartLength;
-       limit /= 2) {
-    split.part_length = std::min<std::size_t>(limit, request.length.get() - split.started_bytes);
-    if (auto memory =
-            memory_account_.reserve_without_waiting(kRequestOverheadBytes + split.part_length)) {
-      pending_memory_.emplace(*std::move(memory));
-    }
+  if (auto part = pending_memory_
+                      ? std::nullopt
+                      : reserve_part(memory_account_, request.length.get() - split.started_bytes)) {
+    split.part_length = part->length;
+    pending_memory_.emplace(std::move(part->reservation));
   }
   is_waiting_for_memory_ = !pending_memory_;  // Until the previous part has been sent.
   if (is_waiting_for_memory_) {
@@ -105,7 +89,7 @@ void Connection::finish_request_part(const IoResult& result, MemoryBudget::Reser
     if (is_read) {
       const std::size_t queued_bytes = stream_.get_queued_bytes();
       writer_.send_success(request, result, sent_bytes);
-      hold_reply_memory(std::move(memory), queued_bytes);
+      reply_memory_.hold_memory(std::move(memory), queued_bytes);
       split.has_incomplete_reply = !writer_.can_fragment(request);
     }
     --request_count_;

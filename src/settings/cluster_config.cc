@@ -12,6 +12,7 @@ Schema make_gateway_schema(GatewayEndpoint& gateway) {
               {"nbd_socket_link", bind_path(gateway.nbd_socket_link)},
               {"nbd_address", bind_address(gateway.nbd_address)},
               {"nbd_tls_address", bind_address(gateway.nbd_tls_address)},
+              {"nvme_address", bind_address(gateway.nvme_address)},
           }};
 }
 

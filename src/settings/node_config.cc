@@ -52,6 +52,7 @@ Schema make_schema(NodeConfig& config) {
                   {"gateway.nbd_socket", bind_path(gateway.nbd_socket)},
                   {"gateway.nbd_socket_link", bind_path(gateway.nbd_socket_link)},
                   {"gateway.nbd_address", bind_address(gateway.nbd_address)},
+                  {"gateway.nvme_address", bind_address(gateway.nvme_address)},
                   {"gateway.nbd_owner_only", bind_boolean(gateway.nbd_owner_only)},
                   {"gateway.nbd_tls_address", bind_address(gateway.nbd_tls_address)},
                   {"gateway.thread_count", bind_integer(gateway.thread_count, 1, kMaxShardCount)},

@@ -1,6 +1,7 @@
 #include "config/api/admin_dispatcher.h"
 
 #include "base/checksum.h"
+#include "config/api/admin_exports.h"
 #include "config/api/admin_servers.h"
 #include "config/api/admin_tenants.h"
 #include "config/api/admin_volumes.h"
@@ -115,6 +116,10 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
       return start_volume_handover(context_, request.hand_over_volume());
     case admin::Request::kAttachVolume:
       return start_volume_attachment(context_, request.attach_volume());
+    case admin::Request::kCreateNvmeExport:
+      return make_finished_operation(create_nvme_export(context_, request.create_nvme_export()));
+    case admin::Request::kDeleteNvmeExport:
+      return start_nvme_export_deletion(context_, request.delete_nvme_export());
     case admin::Request::kConfirmWitness:
       return confirm_witness(context_, request.confirm_witness());
     case admin::Request::kSalvageVolume:

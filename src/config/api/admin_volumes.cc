@@ -28,7 +28,6 @@ constexpr Duration kProgressTimeout = 8s;
 // A longer creation is answered with kTimeout, and continues when the client repeats it.
 constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kGatewayDiscoveryTime = 2s;  // After its start or an election.
-constexpr Duration kDeliveryTimeout = 1s;       // For members and gateways to catch up.
 
 // The names that a request with `name` and `count` refers to.
 struct NameRange {
@@ -279,19 +278,6 @@ void apply_update(const admin::UpdateVolumeRequest& request, proto::VolumeRecord
   record_updated_settings(record, request);
 }
 
-// Returns false until kProgressTimeout after `start_time`, and then an error that names `effect`.
-Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volume,
-                            TimePoint start_time, std::string_view effect) {
-  const ZoneView& zone = context.zone;
-  if (zone.get_time() - start_time > kProgressTimeout) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {0} is {1} once its chain works; see `catena volume explain {0}`",
-                      volume.record.volume().spec().name(), effect);
-  }
-  context.chains.request_working_chain(volume.id, start_time);
-  return false;
-}
-
 void reconnect_clients(Catalog& catalog, VolumeId id) {
   catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
     proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
@@ -383,6 +369,18 @@ AdminOperation wait_until_resumed(const AdminContext& context, const VolumeState
 }
 
 }  // namespace
+
+Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volume,
+                            TimePoint start_time, std::string_view effect) {
+  const ZoneView& zone = context.zone;
+  if (zone.get_time() - start_time > kProgressTimeout) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {0} is {1} once its chain works; see `catena volume explain {0}`",
+                      volume.record.volume().spec().name(), effect);
+  }
+  context.chains.request_working_chain(volume.id, start_time);
+  return false;
+}
 
 std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target) {
   return list_named_volumes(catalog, {target.name, std::min(target.count, kMaxVolumesPerRequest)});

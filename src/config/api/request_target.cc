@@ -12,6 +12,10 @@ std::optional<RequestTarget> find_request_target(const admin::Request& request) 
       return {{.name = request.attach_volume().name()}};
     case admin::Request::kHandOverVolume:
       return {{.name = request.hand_over_volume().name()}};
+    case admin::Request::kCreateNvmeExport:
+      return {{.name = request.create_nvme_export().name()}};
+    case admin::Request::kDeleteNvmeExport:
+      return {{.name = request.delete_nvme_export().name()}};
     case admin::Request::kConfirmWitness:
       return {{.name = request.confirm_witness().name()}};
     case admin::Request::kSalvageVolume:

@@ -64,6 +64,7 @@ class Catalog {
           Committer::Listener commit_listener);
 
   [[nodiscard]] TimePoint get_time() const { return loop_.get_time(); }
+  std::uint64_t get_random() { return loop_.get_random(); }
 
   // The leadership.
 

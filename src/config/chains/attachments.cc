@@ -48,8 +48,8 @@ admin::OwnerInfo describe_owner(const ChainTable& chains, const VolumeState& vol
   admin::OwnerInfo owner;
   owner.set_gateway(format_node_id(volume.owner_gateway));
   owner.set_host(chains.gateways.find_host(volume.owner_gateway));
-  owner.set_pid(volume.owner_process_id);
-  owner.set_description(fmt::format("{} on {}", describe_process(owner.pid()),
+  owner.set_pid(is_export_process(volume.owner_process_id) ? 0 : volume.owner_process_id);
+  owner.set_description(fmt::format("{} on {}", describe_process(volume.owner_process_id),
                                     describe_gateway(volume.owner_gateway, owner.host())));
   return owner;
 }

@@ -33,6 +33,9 @@ void merge_settings(const proto::AdoptedSpec& adopted, const proto::VolumeSpec& 
 void merge_counters(const proto::VolumeSpec& missed, proto::VolumeSpec& spec) {
   spec.set_size_bytes(std::max(spec.size_bytes(), missed.size_bytes()));
   spec.set_reconnect_sequence(std::max(spec.reconnect_sequence(), missed.reconnect_sequence()));
+  if (missed.export_table().sequence() > spec.export_table().sequence()) {
+    *spec.mutable_export_table() = missed.export_table();
+  }
   if (missed.attachment_sequence() > spec.attachment_sequence()) {
     spec.set_attachment_sequence(missed.attachment_sequence());
     spec.set_attached_gateway(missed.attached_gateway());

@@ -11,6 +11,7 @@
 #include "config/chains/chain_planner.h"
 #include "config/chains/rollback_policy.h"
 #include "config/status/damage_report.h"
+#include "config/status/export_report.h"
 #include "config/status/server_problems.h"
 #include "config/status/status_problems.h"
 
@@ -210,6 +211,9 @@ admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto
     entry.set_server(format_node_id(NodeId{member.server()}));
     entry.set_state(member.is_full() ? "full" : "partial");
     entry.set_temporary(member.is_temporary());
+  }
+  for (const proto::NvmeExport& entry : spec.export_table().exports()) {
+    *info.add_nvme_exports() = describe_nvme_export(spec, entry);
   }
   for (const proto::RetainedReplica& retained : record.retained()) {
     info.add_retained(format_node_id(NodeId{retained.server()}));

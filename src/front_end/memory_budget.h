@@ -13,7 +13,7 @@
 #include "base/ids.h"
 #include "io/event_loop.h"
 
-namespace catena::nbd {
+namespace catena {
 
 // Bounds the memory of one thread's requests and replies per connection, volume, tenant and thread
 // (journal/design/gateway-memory.md). A request reserves all of its memory before it starts and
@@ -131,4 +131,4 @@ class MemoryBudget {
   Timer retry_timer_;
 };
 
-}  // namespace catena::nbd
+}  // namespace catena

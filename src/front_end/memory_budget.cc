@@ -1,4 +1,4 @@
-#include "nbd/memory_budget.h"
+#include "front_end/memory_budget.h"
 
 #include <algorithm>
 #include <array>
@@ -7,7 +7,7 @@
 
 #include "base/probe.h"
 
-namespace catena::nbd {
+namespace catena {
 namespace {
 
 // Other connections' releases in the share pool are too frequent to start a scan each.
@@ -132,7 +132,7 @@ std::optional<MemoryBudget::Reservation> MemoryBudget::Account::reserve(std::siz
     return reservation;
   }
   if (!wait_position_) {
-    count_probe("nbd.wait_for_memory");
+    count_probe("front_end.wait_for_memory");
     wait_position_ = budget_.waiting_accounts_.insert(budget_.waiting_accounts_.end(), this);
     if (!budget_.retry_timer_.is_running()) {
       budget_.retry_timer_.start(kRetryInterval,
@@ -246,4 +246,4 @@ bool MemoryBudget::has_connection_capacity(VolumeId volume, const std::string& t
 
 std::size_t MemoryBudget::get_reserved_bytes() const { return thread_usage_->get_total_bytes(); }
 
-}  // namespace catena::nbd
+}  // namespace catena

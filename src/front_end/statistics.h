@@ -4,11 +4,11 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <utility>
 
 #include "base/clock.h"
-#include "nbd/protocol.h"
 
-namespace catena::nbd {
+namespace catena {
 
 inline constexpr std::array<Duration, 14> kLatencyBounds = {
     100us, 250us, 500us, 1ms, 2500us, 5ms, 10ms, 25ms, 100ms, 250ms, 1s, 2500ms, 10s, 60s};
@@ -26,13 +26,19 @@ struct CommandStatistics {
   }
 };
 
-// Counts the answered requests of one Server.
-struct ServerStatistics {
-  // Indexed by Command. Only successful requests that reached a volume.
-  std::array<CommandStatistics, std::to_underlying(Command::kBlockStatus) + 1> commands;
-  std::map<ErrorNumber, std::uint64_t> error_counts;
-  std::uint64_t connection_count = 0;          // In the transmission phase now.
+enum class GuestCommand : std::uint8_t { kRead, kWrite, kTrim, kWriteZeroes, kBlockStatus };
+
+// Counts the answered requests of one thread's NBD and NVMe servers.
+struct FrontEndStatistics {
+  CommandStatistics& get_command(GuestCommand command) {
+    return commands[std::to_underlying(command)];
+  }
+
+  // Indexed by GuestCommand. Only successful requests that reached a volume.
+  std::array<CommandStatistics, std::to_underlying(GuestCommand::kBlockStatus) + 1> commands;
+  std::map<int, std::uint64_t> error_counts;  // By errno.
+  std::uint64_t connection_count = 0;          // Open now. An NVMe controller counts as one.
   std::uint64_t stalled_connection_count = 0;  // Closed because others needed their memory.
 };
 
-}  // namespace catena::nbd
+}  // namespace catena

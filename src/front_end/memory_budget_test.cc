@@ -1,4 +1,4 @@
-#include "nbd/memory_budget.h"
+#include "front_end/memory_budget.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 #include "nbd/protocol.h"
 #include "sim/runtime/world.h"
 
-namespace catena::nbd {
+namespace catena {
 namespace {
 
 // A connection that reserves its queued requests in order.
@@ -166,4 +166,4 @@ TEST_F(MemoryBudgetTest, ConnectionLimitsSpareFirstConnectionsAndOtherTenants) {
 }
 
 }  // namespace
-}  // namespace catena::nbd
+}  // namespace catena

@@ -1,0 +1,145 @@
+#include "config/api/admin_exports.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/assign_or_return.h"
+#include "config/api/admin_volumes.h"
+#include "config/chains/volume_controller.h"
+#include "config/rebuild/missed_specs.h"
+#include "config/status/export_report.h"
+#include "wire/nvme_export.h"
+
+namespace catena::config {
+namespace {
+
+// The spec is part of every chain change, and of each replica's metadata.
+constexpr int kMaxExportCount = 8;
+
+Status validate_host_nqn(const std::string& nqn) {
+  if (!nqn.empty() && (!nqn.starts_with("nqn.") || nqn.size() > kMaxNqnLength ||
+                       !std::ranges::all_of(nqn, absl::ascii_isgraph) || nqn.contains(','))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid host_nqn {}: expected at most {} characters that start with 'nqn.', "
+                      "without spaces or commas, as in /etc/nvme/hostnqn",
+                      quote_text(nqn), kMaxNqnLength);
+  }
+  return {};
+}
+
+template <typename Request>
+const proto::NvmeExport* find_host_export(const proto::VolumeSpec& spec, const Request& request) {
+  const auto& exports = spec.export_table().exports();
+  const auto entry = std::ranges::find_if(exports, [&](const proto::NvmeExport& candidate) {
+    return candidate.host() == request.host() && candidate.snapshot_name() == request.snapshot();
+  });
+  return entry == exports.end() ? nullptr : &*entry;
+}
+
+// Returns a UUID of version 4.
+std::string generate_uuid(Catalog& catalog) {
+  const std::array<std::uint64_t, 2> words = {catalog.get_random(), catalog.get_random()};
+  std::string uuid(to_string_view(get_object_bytes(words)));
+  uuid[6] = static_cast<char>((static_cast<std::uint8_t>(uuid[6]) & 0x0fU) | 0x40U);
+  uuid[8] = static_cast<char>((static_cast<std::uint8_t>(uuid[8]) & 0x3fU) | 0x80U);
+  return uuid;
+}
+
+void change_exports(Catalog& catalog, VolumeId id,
+                    Catalog::Editor<void, proto::NvmeExportTable> edit) {
+  catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
+    proto::NvmeExportTable& table =
+        *record.mutable_volume()->mutable_spec()->mutable_export_table();
+    table.set_sequence(allocate_sequence(catalog, record, table.sequence()));
+    edit(table);
+  });
+}
+
+Status check_new_export(const Catalog& catalog, const proto::VolumeSpec& spec) {
+  if (!catalog.is_format_3_enabled()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "an NVMe export needs every node to be upgraded; see `catena status`");
+  }
+  if (is_incomplete_name(spec.name())) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume {} is still being imported",
+                      quote_text(spec.name()));
+  }
+  if (spec.export_table().exports_size() >= kMaxExportCount) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {0} has {1} NVMe exports, which is the limit; see `catena nvme list "
+                      "{0}`",
+                      spec.name(), kMaxExportCount);
+  }
+  return {};
+}
+
+Status add_export(const AdminContext& context, const proto::VolumeSpec& spec,
+                  const admin::CreateNvmeExportRequest& request) {
+  CATENA_RETURN_IF_ERROR(check_new_export(context.catalog, spec));
+  change_exports(context.catalog, spec.id(), [&](proto::NvmeExportTable& table) {
+    table.set_last_number(table.last_number() + 1);
+    proto::NvmeExport& entry = *table.add_exports();
+    entry.set_number(table.last_number());
+    entry.set_uuid(generate_uuid(context.catalog));
+    entry.set_host(request.host());
+    entry.set_host_nqn(request.host_nqn());
+    entry.set_has_handover(request.handover());
+    entry.set_creation_time(context.zone.options.get_unix_time());
+  });
+  return {};
+}
+
+}  // namespace
+
+AdminResult create_nvme_export(const AdminContext& context,
+                               const admin::CreateNvmeExportRequest& request) {
+  CATENA_RETURN_IF_ERROR(validate_name("host", request.host()));
+  CATENA_RETURN_IF_ERROR(validate_host_nqn(request.host_nqn()));
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_named_volume(context.zone.chains, request.name()));
+  const proto::VolumeSpec& spec = volume->record.volume().spec();
+  if (find_host_export(spec, request) == nullptr) {
+    CATENA_RETURN_IF_ERROR(add_export(context, spec, request));
+  }
+  const proto::NvmeExport& entry = *find_host_export(spec, request);
+  if (entry.host_nqn() != request.host_nqn() || entry.has_handover() != request.handover()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume {} is already exported to {}, with host_nqn={} and handover={}",
+                      quote_text(spec.name()), entry.host(), quote_text(entry.host_nqn()),
+                      entry.has_handover());
+  }
+  admin::Response response;
+  *response.mutable_nvme_export() = describe_nvme_export(spec, entry);
+  return response;
+}
+
+Result<AdminOperation> start_nvme_export_deletion(const AdminContext& context,
+                                                  const admin::DeleteNvmeExportRequest& request) {
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_named_volume(zone.chains, request.name()));
+  if (const proto::NvmeExport* entry = find_host_export(volume->record.volume().spec(), request)) {
+    change_exports(context.catalog, volume->id, [&](proto::NvmeExportTable& table) {
+      auto& exports = *table.mutable_exports();
+      exports.erase(std::ranges::find(exports, entry->number(), &proto::NvmeExport::number));
+    });
+  }
+  return [&context, &zone, id = volume->id,
+          start_time = zone.get_time()]() -> std::optional<AdminResult> {
+    const VolumeState* current = zone.find_volume(id);
+    if (current == nullptr || current->record.volume().is_deleted() ||
+        (is_delivered(zone.chains, *current) &&
+         !is_deleted_export(current->record.volume().spec(), current->owner_process_id))) {
+      return make_empty_response();
+    }
+    if (zone.get_time() - start_time >= kDeliveryTimeout) {
+      CATENA_RETURN_IF_ERROR(
+          wait_for_chain(context, *current, start_time, "closed to the deleted export"));
+    }
+    return std::nullopt;
+  };
+}
+
+}  // namespace catena::config

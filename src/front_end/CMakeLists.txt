@@ -1,0 +1,1 @@
+catena_add_component(front_end DEPENDS catena_gateway TEST_DEPENDS catena_sim_runtime)

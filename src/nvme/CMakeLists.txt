@@ -1,0 +1,1 @@
+catena_add_component(nvme DEPENDS catena_front_end)

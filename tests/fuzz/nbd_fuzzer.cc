@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "base/lifetime.h"
+#include "front_end/fake_directory.h"
 #include "io/test_loop.h"
 #include "nbd/server.h"
 
@@ -14,95 +14,6 @@ namespace {
 
 constexpr std::uint64_t kVolumeSize = 64 * kKiB;
 constexpr std::size_t kMaxInputSize = 32 * kKiB;  // Fits into the socket's buffer.
-
-// A volume that reads as zero. It answers from the loop, as a real one does.
-class NullAttachment final : public Attachment {
- public:
-  NullAttachment(EventLoop& loop, proto::VolumeSpec spec) : loop_(loop), spec_(std::move(spec)) {}
-
-  [[nodiscard]] const proto::VolumeSpec& get_spec() const override { return spec_; }
-  void set_spec_callback(std::function<void()> /*callback*/) override {}
-  void read(std::uint64_t offset, std::uint64_t length, Completion completion) override {
-    const std::string zeroes(std::min(length, kVolumeSize), '\0');
-    complete(offset, length, {.data = {Buffer::copy_from(to_bytes(zeroes))}},
-             std::move(completion));
-  }
-  void write(std::uint64_t offset, Buffer data, Completion completion) override {
-    zero(offset, data.size(), std::move(completion));
-  }
-  void zero(std::uint64_t offset, std::uint64_t length, Completion completion) override {
-    complete(offset, length, {}, std::move(completion));
-  }
-  void write_zeroes(std::uint64_t offset, std::uint64_t length, Completion completion) override {
-    zero(offset, length, std::move(completion));
-  }
-  void query_allocation(std::uint64_t offset, std::uint64_t length,
-                        std::uint32_t /*max_range_count*/, Completion completion) override {
-    complete(offset, length,
-             {.allocated = {{offset + (length / 2), offset + length}}, .examined_length = length},
-             std::move(completion));
-  }
-  void close(Callback callback) override { loop_.defer(lifetime_.guard(std::move(callback))); }
-  void wait_until_open(Callback callback) override { callback(); }
-  [[nodiscard]] bool has_delayed_volume(
-      absl::FunctionRef<bool(VolumeId)> /*is_selected*/) const override {
-    return true;
-  }
-  void mark_socket_closed() override {}
-  void set_hangup_check(std::function<bool()> /*check*/) override {}
-  bool prepare_transfer(Access /*access*/, std::uint64_t /*byte_count*/,
-                        Callback /*callback*/) override {
-    return true;
-  }
-
- private:
-  void complete(std::uint64_t offset, std::uint64_t length, IoResult result,
-                Completion completion) {
-    if (length == 0 || offset > kVolumeSize || length > kVolumeSize - offset) {
-      result = {.status = IoStatus::kOutOfRange};
-    }
-    loop_.defer(
-        lifetime_.guard([result = std::move(result), completion = std::move(completion)]() mutable {
-          completion(std::move(result));
-        }));
-  }
-
-  EventLoop& loop_;
-  proto::VolumeSpec spec_;
-  Lifetime lifetime_;
-};
-
-// Holds the one volume "a".
-class NullDirectory final : public VolumeDirectory {
- public:
-  explicit NullDirectory(EventLoop& loop) : loop_(loop) {
-    spec_.set_name("a");
-    spec_.set_size_bytes(kVolumeSize);
-  }
-
-  void find_volume(const std::string& name, const proto::ClientIdentity& /*client*/,
-                   LookupCallback callback) override {
-    loop_.defer([this, name, callback = std::move(callback)]() mutable {
-      callback(name == spec_.name() ? Result<proto::VolumeSpec>(spec_)
-                                    : make_error(ErrorCode::kNotFound, "unknown volume"));
-    });
-  }
-  [[nodiscard]] bool needs_pinned_name(const proto::VolumeSpec& /*spec*/,
-                                       const proto::ClientIdentity& /*client*/) const override {
-    return false;
-  }
-  void list_volumes(const std::string& /*tenant*/, ListCallback callback) override {
-    loop_.defer([this, callback = std::move(callback)]() mutable { callback(std::vector{spec_}); });
-  }
-  std::unique_ptr<Attachment> attach_volume(VolumeId /*volume*/,
-                                            const proto::ClientIdentity& /*client*/) override {
-    return std::make_unique<NullAttachment>(loop_, spec_);
-  }
-
- private:
-  EventLoop& loop_;
-  proto::VolumeSpec spec_;
-};
 
 class Client final : private StreamHandler {
  public:
@@ -157,15 +68,16 @@ class Harness {
     const Client client(*loop_, FileDescriptor(sockets[1]), build_prefix(mode).append(input));
     loop_->run();
     CATENA_CHECK(
-        run_until(*loop_, [this] { return server_.get_statistics().connection_count == 0; }),
+        run_until(*loop_, [this] { return statistics_.connection_count == 0; }),
         "the server kept a closed connection");
   }
 
  private:
   std::unique_ptr<UringLoop> loop_ = create_test_loop();
-  NullDirectory directory_{*loop_};
+  FakeDirectory directory_{*loop_, kVolumeSize};
   MemoryBudget memory_budget_{*loop_};
-  Server server_{*loop_, directory_, memory_budget_,
+  FrontEndStatistics statistics_;
+  Server server_{*loop_, directory_, memory_budget_, statistics_,
                  [this](const std::string&) -> Server& { return server_; }};
 };
 

@@ -26,8 +26,8 @@ done
 """
 
 
-def start_file_writer(machine: GuestConsole) -> None:
-    machine.run("/sbin/mkfs.ext4 -q /dev/vda && mount -t ext4 -o discard /dev/vda /mnt")
+def start_file_writer(machine: GuestConsole, device: str = "/dev/vda") -> None:
+    machine.run(f"/sbin/mkfs.ext4 -q {device} && mount -t ext4 -o discard {device} /mnt")
     machine.run(f"echo 0 >/tmp/count; ({' '.join(WRITER_SCRIPT.split())}) 2>/tmp/errors &")
     wait_for_writes(machine, 16)
 
@@ -38,11 +38,11 @@ def wait_for_writes(machine: GuestConsole, file_count: int = 4) -> None:
                f"the guest has written {expected} files")
 
 
-def check_files(machine: GuestConsole) -> None:
+def check_files(machine: GuestConsole, device: str = "/dev/vda") -> None:
     """Stops the writer, compares each file after a remount, and unmounts the file system."""
     machine.run("touch /tmp/stop; wait")
     assert machine.run("cat /tmp/errors") == ""
-    machine.run("umount /mnt && mount -t ext4 /dev/vda /mnt")
+    machine.run(f"umount /mnt && mount -t ext4 {device} /mnt")
     assert machine.run("cat /tmp/*.md5 | md5sum -c").count(": OK") == 16
     machine.run("umount /mnt")
     assert not re.findall(r".*(?:I/O error|EXT4-fs (?:error|warning)).*", machine.run("dmesg"))

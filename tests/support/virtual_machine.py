@@ -56,14 +56,14 @@ class VirtualMachine(GuestConsole):
     """A QEMU process whose sockets and log are in `directory`. Its disk is /dev/vda."""
 
     def __init__(self, directory: Path, disk: str | list[str],
-                 is_migration_target: bool = False) -> None:
-        """`disk` is an NBD URI, or the output of `catena volume qemu-args`."""
+                 is_migration_target: bool = False, is_nvme_host: bool = False) -> None:
+        """`disk` is an NBD URI, or QEMU arguments such as those of `catena volume qemu-args`."""
         disk_arguments = disk if isinstance(disk, list) else [
             "-blockdev", get_blockdev_options(disk),
             "-device", f"virtio-blk-pci,drive={DISK_NODE},werror=report,rerror=report"]
         directory.mkdir()
         self.directory = directory
-        build_initramfs(directory / "initramfs")
+        build_initramfs(directory / "initramfs", is_nvme_host)
         with open(directory / "qemu.log", "w") as log:
             self.process = subprocess.Popen(
                 ["qemu-system-x86_64", "-accel", "tcg", "-m", f"{MEMORY_KIB}k", "-nodefaults",
@@ -76,20 +76,20 @@ class VirtualMachine(GuestConsole):
                  *(["-incoming", f"unix:{directory}/migration"] if is_migration_target else [])],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
-    def connect(self) -> None:
-        self.stream = self.open_socket("console")
+    def connect(self, command_timeout: float = TIMEOUT_SECONDS) -> None:
+        self.stream = self.open_socket("console", command_timeout)
         self.monitor = self.open_socket("qmp")
         self.monitor.readline()
         self.call_monitor("qmp_capabilities")
 
-    def open_socket(self, name: str) -> TextIO:
+    def open_socket(self, name: str, timeout: float = TIMEOUT_SECONDS) -> TextIO:
         def try_connect() -> bool:
             assert self.process.poll() is None, (self.directory / "qemu.log").read_text()
             return connection.connect_ex(str(self.directory / name)) == 0
 
         with socket.socket(socket.AF_UNIX) as connection:
             wait_until(try_connect, f"QEMU listens on its {name} socket")
-            connection.settimeout(TIMEOUT_SECONDS)
+            connection.settimeout(timeout)
             return connection.makefile("rw", errors="replace")
 
     def call_monitor(self, command: str, **arguments: object) -> Any:

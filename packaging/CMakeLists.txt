@@ -6,6 +6,8 @@ install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME catena.con
 install(FILES completion/catena.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
         RENAME catena)
 install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/catena)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/cinder-driver/catena_cinder
+        DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
 

@@ -1,0 +1,1 @@
+"""The OpenStack Cinder driver for Catena. See docs/openstack.md."""

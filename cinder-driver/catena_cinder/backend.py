@@ -1,0 +1,108 @@
+"""The driver's operations in Catena's terms. Each is safe to repeat, also after a crash."""
+
+import contextlib
+import hashlib
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from http import HTTPStatus
+
+from .api_client import ApiClient, ApiError, Json, format_path
+
+COPY_COUNT = 3
+# A gateway reports the end of a deleted export's client within about a second.
+DETACH_TIMEOUT_SECONDS = 30.0
+
+
+@dataclass(frozen=True)
+class NewVolume:
+    name: str
+    size_bytes: int
+    tenant: str
+    limits: dict[str, int]
+
+    def get_request_fields(self) -> Json:
+        """With the same request_id, the API accepts the volume of an earlier attempt."""
+        return {"size_bytes": self.size_bytes, "tenant": self.tenant, **self.limits,
+                "request_id": derive_request_id(self.name)}
+
+
+def derive_request_id(name: str) -> int:
+    return int.from_bytes(hashlib.sha256(name.encode()).digest()[:8]) | 1
+
+
+@contextlib.contextmanager
+def ignore_status(status: HTTPStatus) -> Iterator[None]:
+    try:
+        yield
+    except ApiError as error:
+        if error.status != status:
+            raise
+
+
+class Backend:
+    def __init__(self, api: ApiClient) -> None:
+        self._api = api
+
+    def get_space(self) -> tuple[int, int]:
+        """Returns the total and the free bytes that volumes can use."""
+        space = self._api.call("GET", format_path("status"))["space"]
+        free_bytes = max(space["free_bytes"] - space["reserved_bytes"], 0)
+        return space["capacity_bytes"] // COPY_COUNT, free_bytes // COPY_COUNT
+
+    def get_volume(self, name: str) -> Json:
+        return self._api.call("GET", format_path("volumes", name))
+
+    def create_volume(self, volume: NewVolume) -> None:
+        self._create_in_tenant(volume.tenant, format_path("volumes"),
+                               {"name": volume.name, **volume.get_request_fields()})
+
+    def update_volume(self, name: str, fields: dict[str, int]) -> None:
+        self._change_volume(self.get_volume(name), "PATCH", body=fields)
+
+    def delete_volume(self, name: str) -> None:
+        """Fails with UNPROCESSABLE_ENTITY if the volume is in use."""
+        deadline = time.monotonic() + DETACH_TIMEOUT_SECONDS
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            volume = self.get_volume(name)
+            while not volume["nvme_exports"] and time.monotonic() < deadline:
+                with ignore_status(HTTPStatus.UNPROCESSABLE_ENTITY):
+                    self._change_volume(volume, "DELETE")
+                    return
+                time.sleep(1)
+            self._change_volume(volume, "DELETE")
+
+    def create_export(self, name: str, host: str) -> Json:
+        """Cinder attaches a volume to a second host only to move its instance there, so that
+        export gets a handover."""
+        volume = self.get_volume(name)
+        for export in volume["nvme_exports"]:
+            if export["host"] == host:
+                return dict(export)
+        return self._change_volume(volume, "PUT", "nvme-exports", host,
+                                   body={"handover": bool(volume["nvme_exports"])})
+
+    def delete_exports(self, name: str, host: str | None) -> None:
+        """Without `host`, deletes all. No deleted export can write once this returns."""
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            volume = self.get_volume(name)
+            # Without an export, the request still waits for the effect of an earlier attempt.
+            all_hosts = [export["host"] for export in volume["nvme_exports"]] or ["none"]
+            for target in all_hosts if host is None else [host]:
+                self._change_volume(volume, "DELETE", "nvme-exports", target)
+
+    def _change_volume(self, volume: Json, method: str, *segments: str, body: Json | None = None,
+                       **query: object) -> Json:
+        return self._api.call(method, format_path("volumes", volume["name"], *segments, **query),
+                              body, volume["id"])
+
+    def _create_in_tenant(self, tenant: str, path: str, body: Json,
+                          expected_id: int | None = None) -> None:
+        """Creates the tenant only if it is missing, because that would clear its quota."""
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            self._api.call("POST", path, body, expected_id)
+            return
+        tenants = self._api.call("GET", format_path("tenants"))["tenants"]
+        if all(entry["name"] != tenant for entry in tenants):
+            self._api.call("PUT", format_path("tenants", tenant), {})
+        self._api.call("POST", path, body, expected_id)

@@ -1,0 +1,161 @@
+"""Cinder's driver interface. Set volume_driver = catena_cinder.driver.CatenaDriver."""
+
+import contextlib
+from collections.abc import Iterator
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any
+
+from cinder import exception
+from cinder.volume import configuration, driver, volume_types
+from oslo_config import cfg
+
+from .api_client import ApiClient, ApiError, ClusterFile, Json
+from .backend import Backend, NewVolume
+from .limits import convert_qos_specs
+
+GIB = 1 << 30
+# Cinder's objects have no type annotations.
+Context = Any
+Volume = Any
+
+OPTIONS = [
+    cfg.StrOpt("catena_cluster_file", default="/etc/cinder/catena/cluster.toml",
+               help="A copy of the zone's cluster.toml, with its CA file and token."),
+    cfg.StrOpt("catena_nvme_address",
+               help="HOST:PORT at which each host reaches its own gateway. By default, the "
+                    "nvme_address that the gateways have in the cluster file."),
+    cfg.StrOpt("catena_tenant_prefix", default="openstack-",
+               help="A project's tenant is named by this and the project's id."),
+    cfg.IntOpt("catena_api_timeout", default=50, min=1,
+               help="Seconds for which a request is repeated while no config leader answers."),
+]
+cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
+
+
+@contextlib.contextmanager
+def convert_errors() -> Iterator[None]:
+    try:
+        yield
+    except ApiError as error:
+        raise exception.VolumeBackendAPIException(data=str(error)) from error
+
+
+def get_limits(volume_type_id: str | None, size_gib: int) -> dict[str, int]:
+    qos = volume_type_id and volume_types.get_volume_type_qos_specs(volume_type_id)["qos_specs"]
+    try:
+        return convert_qos_specs(qos["specs"] if qos else {}, qos["consumer"] if qos else "",
+                                 size_gib)
+    except ValueError as error:
+        raise exception.InvalidQoSSpecs(reason=str(error)) from error
+
+
+class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
+    """Attaches volumes over NVMe/TCP, through a gateway on each host."""
+
+    VERSION = "0.3.0"
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self.configuration.append_config_values(OPTIONS)
+
+    @staticmethod
+    def get_driver_options() -> list[Any]:
+        return OPTIONS
+
+    def do_setup(self, context: Context) -> None:
+        path = Path(self.configuration.catena_cluster_file)
+        try:
+            cluster = ClusterFile.load(path)
+            cluster.token_file.read_text()
+            self._backend = Backend(ApiClient(cluster, self.configuration.catena_api_timeout))
+        except (OSError, ValueError) as error:
+            raise exception.InvalidInput(reason=f"catena_cluster_file={path}: {error}") from error
+        configured_address = self.configuration.catena_nvme_address
+        addresses = {configured_address} if configured_address else set(cluster.nvme_addresses)
+        host, _, port = min(addresses, default="").rpartition(":")
+        if len(addresses) != 1 or not host or not port.isdigit():
+            raise exception.InvalidInput(reason="set catena_nvme_address to one HOST:PORT; found "
+                                                f"{sorted(addresses)}")
+        self._portal = (host.strip("[]"), port, "tcp")
+
+    @convert_errors()
+    def check_for_setup_error(self) -> None:
+        self._backend.get_space()
+
+    @convert_errors()
+    def _update_volume_stats(self) -> None:
+        total_bytes, free_bytes = self._backend.get_space()
+        self._stats = {
+            "volume_backend_name": self.configuration.safe_get("volume_backend_name") or "catena",
+            "vendor_name": "Catena",
+            "driver_version": self.VERSION,
+            "storage_protocol": "NVMe-TCP",
+            "total_capacity_gb": round(total_bytes / GIB, 2),
+            "free_capacity_gb": round(free_bytes / GIB, 2),
+            "reserved_percentage": self.configuration.reserved_percentage,
+            "thin_provisioning_support": True,
+            "thick_provisioning_support": False,
+            "max_over_subscription_ratio": self.configuration.max_over_subscription_ratio,
+            "QoS_support": True,
+            "online_extend_support": True,
+            "multiattach": False,
+            "shared_targets": False,
+            "sparse_copy_volume": True,
+        }
+
+    @convert_errors()
+    def create_volume(self, volume: Volume) -> None:
+        self._backend.create_volume(self._describe_new_volume(volume))
+
+    @convert_errors()
+    def extend_volume(self, volume: Volume, new_size: int) -> None:
+        self._backend.update_volume(volume.name, {
+            "size_bytes": new_size * GIB, **get_limits(volume.volume_type_id, new_size)})
+
+    @convert_errors()
+    def retype(self, context: Context, volume: Volume, new_type: Any, diff: Json,
+               host: Json) -> bool:
+        self._backend.update_volume(volume.name, get_limits(new_type["id"], volume.size))
+        return True
+
+    @convert_errors()
+    def delete_volume(self, volume: Volume) -> None:
+        try:
+            self._backend.delete_volume(volume.name)
+        except ApiError as error:
+            if error.status != HTTPStatus.UNPROCESSABLE_ENTITY:
+                raise
+            raise exception.VolumeIsBusy(volume_name=f"{volume.name}: {error}") from error
+
+    def validate_connector(self, connector: Json) -> None:
+        if not connector.get("host"):
+            raise exception.InvalidConnectorException(missing="host")
+
+    @convert_errors()
+    def initialize_connection(self, volume: Volume, connector: Json) -> Json:
+        export = self._backend.create_export(volume.name, connector["host"])
+        return {"driver_volume_type": "nvmeof",
+                "data": {"target_nqn": export["subsystem_nqn"], "portals": [self._portal],
+                         "vol_uuid": export["namespace_uuid"], "discard": True}}
+
+    @convert_errors()
+    def terminate_connection(self, volume: Volume, connector: Json | None, **options: Any) -> None:
+        """A forced detach has no connector, and ends the attachments of all hosts."""
+        self._backend.delete_exports(volume.name, connector["host"] if connector else None)
+
+    # Cinder requires the next three. An export belongs to one connection, and the zone keeps it.
+
+    def create_export(self, context: Context, volume: Volume, connector: Json) -> None:
+        pass
+
+    def ensure_export(self, context: Context, volume: Volume) -> None:
+        pass
+
+    def remove_export(self, context: Context, volume: Volume) -> None:
+        pass
+
+    def _describe_new_volume(self, volume: Volume) -> NewVolume:
+        return NewVolume(volume.name, volume.size * GIB,
+                         self.configuration.catena_tenant_prefix + volume.project_id,
+                         get_limits(volume.volume_type_id, volume.size))

@@ -163,7 +163,8 @@ void add_bench_commands(CLI::App& program) {
       ->check(CLI::Range(1U, kMaxVolumeCount));
   command
       .add_option("--uri", arguments->uris,
-                  "nbd://HOST:PORT, nbd+unix://?socket=PATH, or nvme://HOST:PORT, which needs the cluster file; repeat to spread the volumes")
+                  "nbd://HOST:PORT, nbd+unix://?socket=PATH, or nvme://HOST:PORT, which needs the "
+                  "cluster file; repeat to spread the volumes")
       ->required()
       ->allow_extra_args(false);
   add_workload_options(command, *arguments);

@@ -48,8 +48,7 @@ void NbdClient::send_request(std::uint64_t cookie, const Access& access, const B
                        .cookie = cookie,
                        .offset = access.offset,
                        .length = access.length};
-  if (access.kind != AccessKind::kRead &&
-      (export_.flags.get() & nbd::kExportSendFua) != 0) {
+  if (access.kind != AccessKind::kRead && (export_.flags.get() & nbd::kExportSendFua) != 0) {
     request.flags = nbd::kCommandFua;
   }
   write_value(*stream_, request);

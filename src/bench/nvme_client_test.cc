@@ -21,14 +21,14 @@ class NvmeClientTest : public testing::Test,
                        private MemoryBudget::GrantHandler {
  protected:
   void SetUp() override {
-    listener_ = Listener::create(*loop_, SocketAddress::parse_tcp("127.0.0.1:0").value(),
-                                 [this](FileDescriptor socket) {
-                                   server_.add_connection(std::move(socket));
-                                 })
+    listener_ = Listener::create(
+                    *loop_, SocketAddress::parse_tcp("127.0.0.1:0").value(),
+                    [this](FileDescriptor socket) { server_.add_connection(std::move(socket)); })
                     .value();
     const proto::VolumeSpec& spec = volume_.spec;
-    client_ = BlockClient::create(*loop_, {Protocol::kNvme, listener_->get_address()},
-                                  format_subsystem_nqn(spec, spec.export_table().exports(0)), *this);
+    client_ =
+        BlockClient::create(*loop_, {Protocol::kNvme, listener_->get_address()},
+                            format_subsystem_nqn(spec, spec.export_table().exports(0)), *this);
     ASSERT_TRUE(client_->connect());
     ASSERT_TRUE(run_until(*loop_, [this] { return client_->is_connected(); }));
   }

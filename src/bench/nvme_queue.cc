@@ -43,7 +43,8 @@ void NvmeQueue::handle_input() {
       }
     } else if (pdu_->type == PduType::kResponse) {
       complete_command(pdu_->get_header<nvme::Completion>());
-    } else if (pdu_->type == PduType::kConnectionResponse && !std::exchange(is_initialized_, true)) {
+    } else if (pdu_->type == PduType::kConnectionResponse &&
+               !std::exchange(is_initialized_, true)) {
       send_command(slots_.front());
     } else {
       stream_.terminate(FatalError::kSequenceError,

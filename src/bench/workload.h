@@ -22,7 +22,7 @@ struct VolumeTarget {
   std::string name;
   VolumeLabel label;
   std::optional<VolumeState> state;  // Without it, data of any earlier run is accepted.
-  std::string subsystem_nqn;  // Only for NVMe.
+  std::string subsystem_nqn;         // Only for NVMe.
 };
 
 struct WeightedSize {

@@ -117,8 +117,12 @@ std::vector<std::string> LocalNode::get_listen_addresses() const {
     return {replica.etcd_peer_address, replica.etcd_client_address};
   }
   std::vector<std::string> addresses = {
-      config.listen_address, config.gateway.nbd_address, config.gateway.nbd_tls_address, config.gateway.nvme_address,
-      role == "config" ? config.get_own_replica().admin_address : "", config.metrics_address};
+      config.listen_address,
+      config.gateway.nbd_address,
+      config.gateway.nbd_tls_address,
+      config.gateway.nvme_address,
+      role == "config" ? config.get_own_replica().admin_address : "",
+      config.metrics_address};
   std::erase(addresses, "");
   return addresses;
 }

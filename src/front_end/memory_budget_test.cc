@@ -4,11 +4,12 @@
 
 #include <deque>
 
-#include "nbd/protocol.h"
 #include "sim/runtime/world.h"
 
 namespace catena {
 namespace {
+
+constexpr std::size_t kMaxPayloadSize = 32 * kMiB;  // That of NBD.
 
 // A connection that reserves its queued requests in order.
 class Client final : public MemoryBudget::GrantHandler {

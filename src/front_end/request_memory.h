@@ -20,8 +20,8 @@ inline std::size_t get_pinned_input_bytes(std::uint64_t preceding_bytes) {
   return std::min<std::uint64_t>(preceding_bytes, Stream::kReceiveSize);
 }
 
-// Returns whether slow or stalled volumes hold the queued pool, and `account` holds nothing. A large
-// request then runs in parts, one at a time, that fit the other pools.
+// Returns whether slow or stalled volumes hold the queued pool, and `account` holds nothing. A
+// large request then runs in parts, one at a time, that fit the other pools.
 bool is_memory_blocked(const MemoryBudget::Account& account, const Attachment& attachment);
 
 struct PartMemory {

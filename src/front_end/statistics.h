@@ -36,7 +36,7 @@ struct FrontEndStatistics {
 
   // Indexed by GuestCommand. Only successful requests that reached a volume.
   std::array<CommandStatistics, std::to_underlying(GuestCommand::kBlockStatus) + 1> commands;
-  std::map<int, std::uint64_t> error_counts;  // By errno.
+  std::map<int, std::uint64_t> error_counts;   // By errno.
   std::uint64_t connection_count = 0;          // Open now. An NVMe controller counts as one.
   std::uint64_t stalled_connection_count = 0;  // Closed because others needed their memory.
 };

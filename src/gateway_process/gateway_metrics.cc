@@ -12,10 +12,9 @@ constexpr std::array kCommandNames = {
     std::pair(GuestCommand::kTrim, "trim"), std::pair(GuestCommand::kWriteZeroes, "write_zeroes"),
     std::pair(GuestCommand::kBlockStatus, "block_status")};
 
-constexpr std::array kErrorNames = {
-    std::pair(EPERM, "EPERM"), std::pair(EIO, "EIO"),
-    std::pair(EINVAL, "EINVAL"), std::pair(ENOSPC, "ENOSPC"),
-    std::pair(ENOTSUP, "ENOTSUP")};
+constexpr std::array kErrorNames = {std::pair(EPERM, "EPERM"), std::pair(EIO, "EIO"),
+                                    std::pair(EINVAL, "EINVAL"), std::pair(ENOSPC, "ENOSPC"),
+                                    std::pair(ENOTSUP, "ENOTSUP")};
 
 void write_request_metrics(MetricsWriter& writer, const FrontEndStatistics& server) {
   std::array<double, kLatencyBounds.size()> bounds{};
@@ -39,10 +38,10 @@ void write_request_metrics(MetricsWriter& writer, const FrontEndStatistics& serv
 }  // namespace
 
 void write_gateway_metrics(MetricsWriter& writer, const GatewayStatistics& gateway,
-                           const FrontEndStatistics& server,
-                           const MemoryBudget& memory_budget) {
+                           const FrontEndStatistics& server, const MemoryBudget& memory_budget) {
   write_request_metrics(writer, server);
-  writer.add_gauge("gateway_connections", "NBD connections and NVMe controllers that have opened a volume.",
+  writer.add_gauge("gateway_connections",
+                   "NBD connections and NVMe controllers that have opened a volume.",
                    static_cast<double>(server.connection_count));
   writer.add_gauge("gateway_request_memory_bytes",
                    "Memory reserved for requests and unsent replies.",

@@ -35,8 +35,8 @@ struct Endpoint {
 Status check_peer_is_owner(const FileDescriptor& socket, std::string_view setting) {
   CATENA_ASSIGN_OR_RETURN(const std::optional<PeerSocket> peer, query_peer_socket(socket));
   if (!peer || peer->inode == 0 || (peer->user != ::geteuid() && peer->user != 0)) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "{} admits only root and user {}", setting, ::geteuid());
+    return make_error(ErrorCode::kPermissionDenied, "{} admits only root and user {}", setting,
+                      ::geteuid());
   }
   return {};
 }
@@ -71,9 +71,10 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
     endpoints.push_back({address});
   }
   if (!settings.nbd_address.empty()) {
-    CATENA_ASSIGN_OR_RETURN(const auto address,
-                            parse_loopback_address("gateway.nbd_address", settings.nbd_address,
-                                                   "use gateway.nbd_tls_address for remote clients"));
+    CATENA_ASSIGN_OR_RETURN(
+        const auto address,
+        parse_loopback_address("gateway.nbd_address", settings.nbd_address,
+                               "use gateway.nbd_tls_address for remote clients"));
     endpoints.push_back({.address = address, .is_owner_only = settings.nbd_owner_only});
   }
   if (!settings.nbd_tls_address.empty()) {
@@ -110,10 +111,9 @@ class GatewayProcess {
     for (std::uint32_t index = 0; index < config.gateway.thread_count; ++index) {
       CATENA_ASSIGN_OR_RETURN(
           shards_.emplace_back(),
-          Shard::create(config, index, *client_file_,
-                        [this](const std::string& name) -> Shard& {
-                          return *shards_[get_shard_index(name, shards_.size())];
-                        }));
+          Shard::create(config, index, *client_file_, [this](const std::string& name) -> Shard& {
+            return *shards_[get_shard_index(name, shards_.size())];
+          }));
     }
     return {};
   }
@@ -137,8 +137,7 @@ class GatewayProcess {
     for (const auto& shard : shards_) {
       sources.push_back({shard->loop.get(), [&shard](MetricsWriter& writer) {
                            write_gateway_metrics(writer, shard->gateway->get_statistics(),
-                                                 shard->statistics,
-                                                 *shard->memory_budget);
+                                                 shard->statistics, *shard->memory_budget);
                          }});
     }
     return sources;
@@ -185,7 +184,8 @@ class GatewayProcess {
     }
     identification_loop_->get().post([this, add_connection, is_owner_only = endpoint.is_owner_only,
                                       socket = std::move(socket)]() mutable {
-      const Status access = is_owner_only ? check_peer_is_owner(socket, "gateway.nbd_owner_only") : Status();
+      const Status access =
+          is_owner_only ? check_peer_is_owner(socket, "gateway.nbd_owner_only") : Status();
       Result<proto::ClientIdentity> identity =
           access ? peer_finder_.identify_peer(socket) : std::unexpected(access.error());
       if (identity) {
@@ -246,8 +246,8 @@ Status run_gateway(const NodeConfig& config) {
       const auto metrics_server,
       start_metrics_server(config.metrics_address, config.id, process.get_metrics_sources()));
   for (const Endpoint& endpoint : endpoints) {
-    spdlog::info("serving {} on {}{}", endpoint.is_nvme ? "NVMe/TCP" : "NBD", endpoint.address.to_string(),
-                 endpoint.requires_tls ? " with TLS" : "");
+    spdlog::info("serving {} on {}{}", endpoint.is_nvme ? "NVMe/TCP" : "NBD",
+                 endpoint.address.to_string(), endpoint.requires_tls ? " with TLS" : "");
   }
   ::sd_notify(0, "READY=1");
   process.run();

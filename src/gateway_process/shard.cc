@@ -25,17 +25,18 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
       });
   shard->gateway = std::make_unique<Gateway>(
       *shard->loop, *shard->transport, *shard->client_store,
-      GatewayOptions{.node = make_node_id(Role::kGateway, get_number(config.id), index),
-                     .shard_count = static_cast<std::uint32_t>(config.gateway.thread_count),
-                     .host = get_host_name(),
-                     .config_replicas = get_config_nodes(config),
-                     .credentials_callback =
-                         [self = shard.get()](const auto& credentials) {
-                           self->nbd_server->set_credentials(credentials);
-                         },
-                     .certificate_expiry_time = find_certificate_expiry(config.credentials),
-                     .take_refused_identities =
-                         [self = shard.get()] { return self->nbd_server->take_refused_identities(); }});
+      GatewayOptions{
+          .node = make_node_id(Role::kGateway, get_number(config.id), index),
+          .shard_count = static_cast<std::uint32_t>(config.gateway.thread_count),
+          .host = get_host_name(),
+          .config_replicas = get_config_nodes(config),
+          .credentials_callback =
+              [self = shard.get()](const auto& credentials) {
+                self->nbd_server->set_credentials(credentials);
+              },
+          .certificate_expiry_time = find_certificate_expiry(config.credentials),
+          .take_refused_identities =
+              [self = shard.get()] { return self->nbd_server->take_refused_identities(); }});
   shard->nbd_server = std::make_unique<nbd::Server>(
       *shard->loop, *shard->gateway, *shard->memory_budget, shard->statistics,
       [=](const std::string& name) -> nbd::Server& { return *select_shard(name).nbd_server; });

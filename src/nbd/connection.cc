@@ -201,10 +201,9 @@ void Connection::handle_spec_changed() {
 bool Connection::has_capacity() const {
   return phase_ == Phase::kServing && attachment_ != nullptr && !predecessor_timer_.is_running() &&
          !is_waiting_for_memory_ && !(split_request_ && request_count_ > 0) &&
-         (pending_request_ ||
-          (request_count_ < kMaxRequestCount &&
-           reply_memory_.get_unreserved_bytes() < kMaxUnreservedReplyBytes &&
-           memory_account_.get_reserved_bytes() < kMaxBufferedBytes));
+         (pending_request_ || (request_count_ < kMaxRequestCount &&
+                               reply_memory_.get_unreserved_bytes() < kMaxUnreservedReplyBytes &&
+                               memory_account_.get_reserved_bytes() < kMaxBufferedBytes));
 }
 
 void Connection::handle_input() {

@@ -119,7 +119,8 @@ void Server::close_stalled_connections() {
   for (const VolumeId volume : connections_ | std::views::keys) {
     start_waiting_connections(volume);
   }
-  stall_timer_.start(StalledClientDetector::kCheckInterval, [this] { close_stalled_connections(); });
+  stall_timer_.start(StalledClientDetector::kCheckInterval,
+                     [this] { close_stalled_connections(); });
 }
 
 void Server::transfer_negotiation(Negotiation* negotiation, DetachedStream stream,

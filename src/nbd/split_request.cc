@@ -8,7 +8,8 @@ namespace catena::nbd {
 // The protocol lets a reply describe less than the requested range.
 void Connection::limit_block_status() {
   Request& request = pending_request_.value();
-  if (request.command.get() == Command::kBlockStatus && is_memory_blocked(memory_account_, *attachment_)) {
+  if (request.command.get() == Command::kBlockStatus &&
+      is_memory_blocked(memory_account_, *attachment_)) {
     request.flags = static_cast<std::uint16_t>(request.flags.get() | kCommandRequestOne);
   }
 }
@@ -19,7 +20,8 @@ bool Connection::must_split_request() const {
   const std::uint64_t length = request.length.get();
   const std::uint64_t volume_size = attachment_->get_spec().size_bytes();
   return (request.command.get() == Command::kRead || request.command.get() == Command::kWrite) &&
-         is_memory_blocked(memory_account_, *attachment_) && describe_request_error(request).empty() && length != 0 &&
+         is_memory_blocked(memory_account_, *attachment_) &&
+         describe_request_error(request).empty() && length != 0 &&
          (offset | length) % kSectorSize == 0 && offset < volume_size &&
          length <= volume_size - offset;
 }

@@ -29,9 +29,9 @@ class IoQueue final : private StreamHandler {
   struct Request {
     std::uint16_t command_id = 0;
     IoOpcode opcode{};
-    Interval range;                  // In bytes. Of a deallocation, only its length counts.
-    std::uint32_t data_length = 0;   // Of the transfer in either direction.
-    std::uint32_t range_count = 0;   // Of a deallocation; those that have not started.
+    Interval range;                 // In bytes. Of a deallocation, only its length counts.
+    std::uint32_t data_length = 0;  // Of the transfer in either direction.
+    std::uint32_t range_count = 0;  // Of a deallocation; those that have not started.
     bool has_transfer_request = false;
     std::uint32_t started_bytes = 0;  // Of the transfer.
     Buffer partial_unit;              // The end of those, if it is no whole sector or range.
@@ -53,7 +53,8 @@ class IoQueue final : private StreamHandler {
   Progress read_pdu();
   void accept_command(const Pdu& pdu);
   // Fills in the range and the lengths.
-  static StatusCode decode_command(const Command& command, std::uint32_t capsule_length, Request& request);
+  static StatusCode decode_command(const Command& command, std::uint32_t capsule_length,
+                                   Request& request);
   void accept_data(const Pdu& pdu);
   Progress continue_transfer();
   Progress start_part(Request& request, Transfer transfer);

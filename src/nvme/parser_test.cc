@@ -124,10 +124,9 @@ TEST_F(ParserTest, DeallocationClearsEachOfItsRanges) {
   const std::string zeroes(kSectorSize, '\0');
   std::string& content = harness_.get_volume().content;
   std::ranges::fill(content, 'x');
-  EXPECT_THAT(
-      send_input(Stage::kIoQueue,
-                 encode_deallocation(std::array<DatasetRange, 3>{{{0, 1, 0}, {0, 0, 1}, {0, 1, 2}}})),
-      ElementsAre("status 0x0"));
+  EXPECT_THAT(send_input(Stage::kIoQueue, encode_deallocation(std::array<DatasetRange, 3>{
+                                              {{0, 1, 0}, {0, 0, 1}, {0, 1, 2}}})),
+              ElementsAre("status 0x0"));
   EXPECT_EQ(content.substr(0, 4 * kSectorSize), zeroes + sector_ + zeroes + sector_);
 }
 
@@ -167,9 +166,10 @@ TEST_F(ParserTest, MutatedInputGetsWellFormedAnswersAndLeaksNothing) {
       {Stage::kIoQueue, encode_pdu(PduType::kCommand, make_command(IoOpcode::kWrite, 0, 1)) +
                             encode_data(0, sector_.substr(0, 8)) +
                             encode_data(8, sector_.substr(8))},
-      {Stage::kIoQueue, encode_pdu(PduType::kCommand, make_command(IoOpcode::kRead, 1, 2)) +
-                            encode_deallocation(std::array<DatasetRange, 2>{{{0, 1, 0}, {0, 9, 4}}}) +
-                            encode_write(3, sector_)},
+      {Stage::kIoQueue,
+       encode_pdu(PduType::kCommand, make_command(IoOpcode::kRead, 1, 2)) +
+           encode_deallocation(std::array<DatasetRange, 2>{{{0, 1, 0}, {0, 9, 4}}}) +
+           encode_write(3, sector_)},
   };
   spdlog::set_level(spdlog::level::off);
   std::mt19937 random(1);  // NOLINT(*-msc*,*-random-generator-seed): every run is the same.

@@ -1,7 +1,7 @@
 #pragma once
 
-// NVMe over Fabrics on TCP, without digests. The structures are sent as they are laid out in memory:
-// little-endian and without padding. Comments give the specification's abbreviations.
+// NVMe over Fabrics on TCP, without digests. The structures are sent as they are laid out in
+// memory: little-endian and without padding. Comments give the specification's abbreviations.
 
 #include <array>
 #include <bit>

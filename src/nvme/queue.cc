@@ -14,9 +14,8 @@ Command Queue::take_command(const Pdu& pdu) {
 }
 
 void Queue::reject_pdu(const Pdu& pdu) {
-  terminate(FatalError::kSequenceError,
-            fmt::format("unexpected PDU: type={} data_length={}", std::to_underlying(pdu.type),
-                        pdu.data_length));
+  terminate(FatalError::kSequenceError, fmt::format("unexpected PDU: type={} data_length={}",
+                                                    std::to_underlying(pdu.type), pdu.data_length));
 }
 
 void Queue::send_data(std::uint16_t command_id, std::uint32_t offset, std::span<const Buffer> data,

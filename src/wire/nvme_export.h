@@ -26,8 +26,8 @@ constexpr std::uint32_t get_export_number(std::uint64_t process_id) {
 
 // Returns null if `spec` lists no export with this number.
 const proto::NvmeExport* find_export(const proto::VolumeSpec& spec, std::uint32_t number);
-// Returns whether `process_id` is an export that `spec` knows to be deleted. An export that is newer
-// than `spec` is not.
+// Returns whether `process_id` is an export that `spec` knows to be deleted. An export that is
+// newer than `spec` is not.
 bool is_deleted_export(const proto::VolumeSpec& spec, std::uint32_t process_id);
 
 struct SubsystemName {

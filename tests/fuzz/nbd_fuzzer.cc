@@ -67,9 +67,8 @@ class Harness {
     server_.add_connection(FileDescriptor(sockets[0]), requires_tls, {});
     const Client client(*loop_, FileDescriptor(sockets[1]), build_prefix(mode).append(input));
     loop_->run();
-    CATENA_CHECK(
-        run_until(*loop_, [this] { return statistics_.connection_count == 0; }),
-        "the server kept a closed connection");
+    CATENA_CHECK(run_until(*loop_, [this] { return statistics_.connection_count == 0; }),
+                 "the server kept a closed connection");
   }
 
  private:

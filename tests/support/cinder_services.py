@@ -26,7 +26,8 @@ def run_services(directory: Path) -> None:
     rpc.init(config.CONF)
     coordination.COORDINATOR.start()
     service.Service.create(binary="cinder-scheduler").start()
-    service.Service.create(host="test@catena", binary="cinder-volume", service_name="catena").start()
+    service.Service.create(host="test@catena", binary="cinder-volume",
+                           service_name="catena").start()
     api = service.WSGIService("osapi_volume")
     api.start()
     (directory / "port.new").write_text(str(api.port))

@@ -10,8 +10,8 @@ namespace catena::config {
 
 inline constexpr Duration kDeliveryTimeout = 1s;  // For members and gateways to catch up.
 
-// Asks for a working chain. Returns false until 8 s after `start_time`, and then an error that names
-// `effect`.
+// Asks for a working chain. Returns false until 8 s after `start_time`, and then an error that
+// names `effect`.
 Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volume,
                             TimePoint start_time, std::string_view effect);
 

@@ -64,7 +64,7 @@ enum class FatalError : std::uint16_t {
 };
 
 struct Termination {
-  FatalError error{};
+  FatalError error = FatalError::kInvalidHeaderField;
   std::array<std::byte, 14> reserved{};
 };
 

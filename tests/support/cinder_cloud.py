@@ -25,6 +25,8 @@ osapi_volume_listen = 127.0.0.1
 osapi_volume_listen_port = 0
 enabled_backends = catena
 scheduler_driver_init_wait_time = 1
+default_log_levels = oslo_messaging=ERROR,alembic=ERROR,stevedore=ERROR,taskflow=ERROR
+logging_context_format_string = %(asctime)s %(levelname)s %(name)s %(message)s
 [database]
 connection = sqlite:///{directory}/cinder.sqlite
 sqlite_synchronous = false

@@ -32,7 +32,7 @@ def run_services(directory: Path) -> None:
     api.start()
     (directory / "port.new").write_text(str(api.port))
     (directory / "port.new").rename(directory / "port")
-    api.wait()
+    eventlet.Event().wait()
 
 
 if __name__ == "__main__":

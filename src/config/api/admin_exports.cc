@@ -78,6 +78,10 @@ Status check_new_export(const Catalog& catalog, const proto::VolumeSpec& spec) {
 Status add_export(const AdminContext& context, const proto::VolumeSpec& spec,
                   const admin::CreateNvmeExportRequest& request) {
   CATENA_RETURN_IF_ERROR(check_new_export(context.catalog, spec));
+  if (!request.snapshot().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "snapshot={}: only a volume can be exported",
+                      quote_text(request.snapshot()));
+  }
   change_exports(context.catalog, spec.id(), [&](proto::NvmeExportTable& table) {
     table.set_last_number(table.last_number() + 1);
     proto::NvmeExport& entry = *table.add_exports();

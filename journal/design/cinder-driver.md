@@ -1,0 +1,29 @@
+# The Cinder driver
+
+## Repeating calls
+
+Cinder repeats operations after a restart, and has no record of what an earlier attempt sent. So an idempotency key covers only the retries inside one call. Across calls:
+
+| Operation | Why a repetition is safe |
+|---|---|
+| Create | `request_id` is a hash of the name. The API accepts a volume of that request, and refuses one that somebody else has created. |
+| Attach | The host's export is returned if it exists. |
+| Detach | The API succeeds without an export, but only once the chain has applied the earlier deletion. |
+| Extend, retype | They state the final values. |
+
+A key derived from the volume's id was rejected: it would return an earlier refusal for 5 minutes.
+
+`PUT /v1/tenants/{name}` sets the quota, so calling it before each creation would clear an operator's quota. The driver calls it only after a creation has found no tenant.
+
+## Dependencies
+
+The HTTP client is the standard library's. `requests` drops the token when it follows a redirect to another host, which the leader is. The driver follows a redirect only to an address of the cluster file.
+
+`backend.py` imports nothing from Cinder, so its tests need no services.
+
+## Testing with real Cinder
+
+Installing Debian's packages would start services, so the test unpacks them into the build tree (287 MB) and installs the driver with pip. API, scheduler and volume service share one process and the
+in-memory message transport. The test takes 29 s once the packages are there.
+
+Ending the attachment of an instance asks Nova unless the request has a service role. The `noauth` middleware cannot give one. The test uses Cinder's Keystone context without the token check, and sends the role as a header.

@@ -1,0 +1,58 @@
+# The NVMe/TCP target
+
+## Problem
+
+Nova cannot attach NBD, and the kernel's NBD device dies with a gateway restart. NVMe/TCP is the one protocol that Nova, os-brick and a stock
+kernel all have and that a gateway can serve from user space. It must keep every promise that NBD does, from the same code.
+
+## Where exports live
+
+| Option | Verdict |
+|---|---|
+| Records of their own in etcd, sent to gateways like credentials | Needs its own subscription, its own copy on the gateway's disk for a config outage, and a rebuild would lose them, which strands every attached machine. |
+| A table in `VolumeSpec` | Chosen. The spec already reaches gateways, the head and a rebuild. The subsystem NQN holds the volume's name and id, so a Connect is an ordinary lookup, and no message was added. |
+
+The cost is that each chain change carries the table, so a volume has at most 8 exports.
+
+The plan keyed an export by its host NQN. Hosts that were cloned from one image share that NQN, and then the detach of a migration's source would delete the
+target's export. The key is a host name instead, and the NQN an optional check.
+
+## Ownership
+
+An export writes under a process id with bit 31 and its number. The owner table, its log records and the status reports needed no new field, and the head
+can compare its owner with the spec's table.
+
+**Deletion is enforced by the head.** An export never expires, so a dead host would own its volume for ever if only its gateway could release it. `volume attach`
+was the first idea, but it outdates every connected client, including a migration's target that has not written yet. The head now releases an owner whose export is deleted, and refuses
+its acquisitions. Numbers only rise, so a head with an older spec does not take a new export for a deleted one. That refusal is `READ_ONLY`: with `OUTDATED`, a cut-off gateway would repeat the handover below without end.
+
+**The handover is made at the first write.** Cinder calls its driver before the target connects, and never again before it writes, so `volume handover` has no moment to run.
+
+| Option | Verdict |
+|---|---|
+| The gateway makes the handover when the export connects | Wrong. A handover ends when anyone but the owner at its creation writes. After a migration from A to B, B may not write a quiet disk until it migrates to C, and that write ends C's handover. |
+| A new rule in the head | A second safety rule, outside the Spin model. |
+| The gateway makes the handover when a refusal names only earlier exports | Chosen. To the chain it is an ordinary handover, which the model allows at any time. The flag is cleared at the first acquisition, so two exports cannot alternate. |
+
+The same step lets an export continue after its gateway has lost the file `clients`, if the last writer is that export on that gateway.
+
+## Memory
+
+NBD reserves a request's memory and then reads its payload. With R2T that can deadlock: a command holds memory while its data is behind another command that waits for memory.
+
+| Option | Verdict |
+|---|---|
+| Small capsules, never pause the socket | 4 queues of 128 capsules of 8 KiB are 4 MiB for each controller, outside the budget. Every larger write pays a round trip. |
+| One R2T at a time | Safe within a controller, but 48 controllers can still hold a tenant's pool. |
+| Capsules as large as any write, and R2T data reserved when its PDU arrives | Chosen. Linux then never needs an R2T, and its stream is like NBD's. Each data PDU is a part of its own, which is also how a large request runs while other volumes block the memory. |
+
+The queues of a controller share one account and one attachment. With an account for each queue, the limit of 256 further connections would have allowed a tenant 85 volumes per thread.
+
+`src/front_end` holds what both servers now share: the budget, the memory of replies, parts, the check for stalled clients, failure causes and statistics.
+The rule for abandoned writes stays in `Attachment`. NBD needs backlog barriers beside it because it cannot tell which connection is old. NVMe can, and drops the old controller.
+
+## What the Linux driver requires
+
+- CMIC and NMIC must report sharing. Otherwise there is no multipath head, and a request fails after 5 retries.
+- A deallocation always carries 4,096 bytes, whatever its number of ranges.
+- It closes the I/O queues before it shuts the controller down, so the admin queue outlasts them by 10 s.

@@ -64,3 +64,21 @@ host, and the rule was removed.
 A loop reads the number of runnable threads from `/proc/loadavg` at most every 10 ms, and polls only
 while it is at most three quarters of its usable cores. Polling threads count themselves, so they
 cannot crowd out work. This does not see a cgroup's CPU quota; set `max_poll_duration = 0` under one.
+
+## Pinned processes
+
+That rule compared the whole machine's runnable threads with the process's own cores, so a pinned server on a busy host never polled. A pinned
+loop now reads its own run-queue delay from `/proc/thread-self/schedstat`, and stops polling for 1 s when that exceeds a tenth of the time.
+Per-core idle times from `/proc/stat` were rejected unbuilt: they tick every 10 ms, count the poller itself, and are costly on large machines.
+
+`bench/pinned_write.py`, tmpfs, TLS, depth 1, four alternating runs on an otherwise idle virtual machine whose host was busy:
+
+| µs | `ea31581` | Now |
+|---|---|---|
+| Dedicated cores, p50 | 827, 762, 770, 598 | 532, 516, 260, 532 |
+| p99 | 3,441, 3,310, 3,473, 1,556 | 2,753, 2,720, 1,556, 1,196 |
+| Cores shared with busy threads, p50 | 541, 492, 471, 471 | 459, 512, 459, 455 |
+| p99 | 6,488, 4,981, 4,325, 2,654 | 3,342, 5,964, 2,556, 1,622 |
+
+The median falls to 0.68x, and the target of half is met in one run only. The likely reason, not confirmed: the benchmark's config replicas and etcd
+are not pinned, so they run on the only idle cores, and each visit costs a second of polling.

@@ -102,3 +102,15 @@ a block is encrypted or decrypted five times on the servers.
 | Writes on tmpfs | 260,000/s at 23 µs of CPU | 144,000/s at 41 µs |
 | Reads on tmpfs | 795,000/s at 7 µs | 554,000/s at 11 µs |
 | A lone write without polling, p50 and CPU | 991 µs, 552 µs | 1,229 µs, 685 µs |
+
+## What bounds one volume with TLS
+
+One profile of the gateway and three servers on tmpfs, without polling, on a busy machine:
+
+| Share of samples | Kernel | OpenSSL | Catena | libc | Busiest thread's share of the four |
+|---|---|---|---|---|---|
+| 4 KiB at depth 256 | 41% | 21% | 24% | 11% | 28% |
+| 1 MiB at depth 16 | 52% | 27% | 6% | 12% | 29% |
+
+Catena's largest function is `MapUpdater::apply_to_page`, with 5.8%. Removing all of its own code would gain 1.3x for small writes and 1.06x for large
+ones, and the four threads are nearly balanced. So twice the rate needs several connections and threads for one volume on every node. That is not built.

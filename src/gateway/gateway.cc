@@ -17,7 +17,6 @@ namespace {
 constexpr Duration kConfigTimeout = 10s;
 // Below the time after which the NBD server closes a negotiation, so that the client gets a cause.
 constexpr Duration kLookupTimeout = 25s;
-constexpr Duration kConnectionCheckInterval = 1s;
 // Even a cached name is looked up, because its volume may just have been resized or replaced.
 constexpr Duration kCachedLookupTimeout = 200ms;
 constexpr Duration kEvictionInterval = 1min;
@@ -43,6 +42,7 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
       config_(loop, transport, std::move(options.config_replicas), *this, options.shard_count),
       progress_timer_(loop),
       eviction_timer_(loop),
+      connection_keeper_(transport),
       connection_timer_(loop) {
   transport.set_handler(this);
   restore_sessions();
@@ -309,10 +309,11 @@ void Gateway::handle_handover(NodeId leader, proto::Handover handover) {
 }
 
 void Gateway::connect_to_members() {
+  connection_keeper_.start_round();
   for (const VolumeId volume : list_volume_ids()) {
-    clients_.at(volume)->connect_to_members();
+    clients_.at(volume)->connect_to_members(connection_keeper_);
   }
-  connection_timer_.start(kConnectionCheckInterval, [this] { connect_to_members(); });
+  connection_timer_.start(ConnectionKeeper::kRoundInterval, [this] { connect_to_members(); });
 }
 
 // The order of `clients_` differs between runs of one simulation.
@@ -324,6 +325,7 @@ std::vector<VolumeId> Gateway::list_volume_ids() const {
 }
 
 void Gateway::handle_connection_closed(NodeId peer, Lane lane) {
+  connection_keeper_.handle_connection_closed(peer);
   if (get_role(peer) == Role::kConfig) {
     config_.handle_connection_closed(peer);
   } else if (lane == Lane::kData && monitor_.get_peers().handle_connection_closed(peer)) {

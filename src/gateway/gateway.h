@@ -14,6 +14,7 @@
 #include "base/lifetime.h"
 #include "gateway/attachment.h"
 #include "gateway/config_client.h"
+#include "gateway/connection_keeper.h"
 #include "gateway/gateway_context.h"
 #include "gateway/server_monitor.h"
 #include "gateway/volume_directory.h"
@@ -115,6 +116,7 @@ class Gateway final : public VolumeDirectory,
   std::vector<VolumeId> busy_volumes_;  // Those that had an unanswered message recently.
   Timer progress_timer_;
   Timer eviction_timer_;
+  ConnectionKeeper connection_keeper_;
   Timer connection_timer_;
   Lifetime lifetime_;
 };

@@ -34,7 +34,10 @@ class RecordingTransport final : public Transport {
             const Buffer& second) override {
     messages.push_back({peer, type, concatenate(header, first, second)});
   }
-  bool connect(NodeId peer, Lane /*lane*/) override { return !unconnected_peers.contains(peer); }
+  bool connect(NodeId peer, Lane /*lane*/) override {
+    checked_peers.push_back(peer);
+    return !unconnected_peers.contains(peer);
+  }
   void disconnect(NodeId /*peer*/) override {}
   [[nodiscard]] std::size_t get_queued_bytes(NodeId /*peer*/, Lane /*lane*/) const override {
     return queued_bytes;
@@ -57,6 +60,7 @@ class RecordingTransport final : public Transport {
   TransportHandler* handler = nullptr;
   std::vector<Message> messages;
   std::set<NodeId> unconnected_peers;
+  std::vector<NodeId> checked_peers;  // One for each call to `connect`.
   std::size_t queued_bytes = 0;
 };
 

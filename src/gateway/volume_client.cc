@@ -5,6 +5,7 @@
 
 #include "base/block.h"
 #include "base/probe.h"
+#include "gateway/connection_keeper.h"
 #include "gateway/volume_attachment.h"
 #include "wire/codec.h"
 #include "wire/writer_description.h"
@@ -568,10 +569,10 @@ void VolumeClient::start_handover(ClientSession::HandoverCallback callback) {
   dispatch_requests();
 }
 
-void VolumeClient::connect_to_members() {
+void VolumeClient::connect_to_members(ConnectionKeeper& keeper) {
   if (!is_deleted() && std::ranges::any_of(clients_.get_sessions(), &ClientSession::may_own)) {
     for (const proto::Member& member : record_.members()) {
-      context_.transport.connect(NodeId{member.server()}, Lane::kData);
+      keeper.keep_connection(NodeId{member.server()});
     }
   }
 }

@@ -11,6 +11,8 @@
 
 namespace catena {
 
+class ConnectionKeeper;
+
 // One volume in a gateway: its cached record, its attachments and their requests.
 class VolumeClient final : private ClientSession::Handler {
  public:
@@ -46,7 +48,7 @@ class VolumeClient final : private ClientSession::Handler {
   void start_handover(ClientSession::HandoverCallback callback);
   // Keeps a connection to each member while a client may own the volume, because the head cannot
   // connect to a gateway to ask about its owner.
-  void connect_to_members();
+  void connect_to_members(ConnectionKeeper& keeper);
   // Sends the control requests, and as many fragments as the windows and the rate limits allow.
   void dispatch_requests() override;
   void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {

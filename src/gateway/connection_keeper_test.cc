@@ -1,0 +1,50 @@
+#include "gateway/connection_keeper.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "gateway/gateway_fixture.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint32_t kServerCount = 10 * ConnectionKeeper::kRoundsPerCheck;
+
+class ConnectionKeeperTest : public testing::Test {
+ protected:
+  // Returns the servers whose connections the round has checked.
+  std::vector<NodeId> run_round() {
+    keeper_.start_round();
+    for (std::uint32_t index = 0; index < kServerCount; ++index) {
+      keeper_.keep_connection(make_node_id(Role::kStorage, index));
+    }
+    return std::exchange(transport_.checked_peers, {});
+  }
+
+  RecordingTransport transport_;
+  ConnectionKeeper keeper_{transport_};
+};
+
+TEST_F(ConnectionKeeperTest, ChecksAnEqualShareOfTheEstablishedConnectionsInEachRound) {
+  EXPECT_THAT(run_round(), testing::SizeIs(kServerCount));
+  std::set<NodeId> checked_servers;
+  for (std::uint32_t round = 0; round < ConnectionKeeper::kRoundsPerCheck; ++round) {
+    const std::vector<NodeId> servers = run_round();
+    EXPECT_THAT(servers, testing::SizeIs(kServerCount / ConnectionKeeper::kRoundsPerCheck));
+    checked_servers.insert(servers.begin(), servers.end());
+  }
+  EXPECT_THAT(checked_servers, testing::SizeIs(kServerCount));
+}
+
+TEST_F(ConnectionKeeperTest, RetriesAClosedConnectionInEveryRound) {
+  const NodeId server = make_node_id(Role::kStorage, 3);
+  run_round();
+  transport_.unconnected_peers.insert(server);
+  keeper_.handle_connection_closed(server);
+  for (std::uint32_t round = 0; round < ConnectionKeeper::kRoundsPerCheck; ++round) {
+    EXPECT_THAT(run_round(), testing::Contains(server));
+  }
+}
+
+}  // namespace
+}  // namespace catena

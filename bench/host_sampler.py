@@ -25,9 +25,14 @@ MILLISECONDS_PER_TICK = 1000 / os.sysconf("SC_CLK_TCK")
 Reading = tuple[str, str, float]
 
 
+def read_cpu_milliseconds() -> dict[str, float]:
+    return {state: int(ticks) * MILLISECONDS_PER_TICK
+            for state, ticks in zip(CPU_STATES, Path("/proc/stat").read_text().split()[1:])}
+
+
 def read_host_counters() -> Iterator[Reading]:
-    for state, ticks in zip(CPU_STATES, Path("/proc/stat").read_text().split()[1:]):
-        yield f"cpu.{state}_ms", "", int(ticks) * MILLISECONDS_PER_TICK
+    for state, milliseconds in read_cpu_milliseconds().items():
+        yield f"cpu.{state}_ms", "", milliseconds
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
                      if line.startswith("Tcp:"))
     for name in TCP_COUNTERS:

@@ -7,3 +7,78 @@ One machine cannot answer these, because its 900 servers share 32 cores and carr
 1. At 400,000 writes/s on 900 servers, how far is a write from a bare relay over the same network, and what does it wait for?
 2. In a 90 s cut of 30% and its heal, which machines finish last, and why?
 3. At what load does the zone stop keeping up, and what saturates first?
+
+## Method
+
+| Role | Machines | Cores | Processes on each |
+|---|---|---|---|
+| Storage, in 30 racks | 150 | 4 | 6 servers with a store of 512 MiB, 85% full |
+| Config | 5 | 8 | A replica and its etcd member |
+| Client | 60 | 4 | A gateway with 1,000 volumes, and its load generator |
+
+The machines are separate virtual ones (AMD EPYC) on shared hosts. Their network is a user-space tunnel that uses their own
+cores, and speeds vary by 2x or more between machines and runs. TLS is on. `max_poll_duration = 0`, `gateway.thread_count = 2` and
+`recovery.rebalance = false` differ from the defaults. Each client runs the [drill's recorder](../../docs/drills.md#on-separate-machines) with
+`--rate 7410 --read-fraction 0.1 --volume-skew 0.8 --depth 64`. Nine racks are cut off for 90 s; the cut took about 1 s to reach all machines.
+`bench/host_sampler.py` runs on every machine.
+
+**The limit of a write** is `bench/bare_relay.py`, which runs beside the load: 4 KiB over plain TCP from a client through three storage
+machines and back, on 360 routes, with no disk. It is written in Python, and it waits for the same processors and tunnels as the load, so a
+lighter load would lower it too. A guest keeps at most 64 requests in flight, which the relay does not. The *replayed* limit therefore feeds
+each route's measured latencies to each of a client's 12 busiest volumes at that depth.
+
+## Commit `ea31581`
+
+One run. No read was wrong and no request failed in 91 million.
+
+| Milliseconds: p50, p90, p99 | Measured | Limit | Ratio of the p99 |
+|---|---|---|---|
+| Bare round trip under the load | 6.7, 70, 329 | | |
+| Write, in the 30 s before the cut | 33, 407, **18,000** | Relay: 23, 186, 913. Replayed: 23, 200, 3,300 | 20x; 5.4x |
+| The same, mean | 642, of which 122 from the gateway on | Relay: 80. Replayed: 193 | |
+| Write to a volume with a reachable copy, from the cut to the end of the heal (p50, p99) | 23, **13,400** | Relay: 18, 335 | 40x |
+| The relay between machines that lost under half a core to other tenants | | 12, 25, 62 | |
+
+| Phase | Half had finished | 90% | The last | Limit, and how it is counted | Why the last were last |
+|---|---|---|---|---|---|
+| Create and prefill, 60 clients | 49 s | 50 s | 56 s | About 30 s: 2.1 GiB from each client, at the 75 MiB/s that a lone client reached | The last two lost the most CPU time to other tenants |
+| Resume after the cut: the stalls of 33,120 volumes | 2.1 s | 2.7 s | p99 4.5 s; 91 s | 0.35 s: detection in 250 ms, and four relays of 23 ms | Waiting for the leader, then for slow machines. Three volumes waited for the whole cut |
+| Three copies after the heal, 45 returning machines | 47 s | 47 s | 49 s | 14 s: 33 GiB at the 2.4 GiB/s that the copies reached for 5 s | All waited alike: 15 s for three elections, then for the leader's window of rejoins |
+
+| Share of a machine's four cores, before the cut | Storage | Client |
+|---|---|---|
+| Computing: Catena in user space | 12% | 8%, and 7% for the whole load generator |
+| Sending and disk requests: Catena in the kernel | 9% | 7% |
+| Sending: the tunnel | 28% | 24% |
+| Kernel threads, for the tunnel and the virtual disk | 16% | 7% |
+| Withheld by the host, mean and worst | 10%, 59% | 11%, 52% |
+| Idle, in which the disk had a request 40% of the time | 26% | 38% |
+
+The outage and the heal differ from these by at most 4 points on the machines outside the cut. A server's thread ran for 14% of the time and
+**waited for a core for 30%**; on the slowest machines for 75%. The leader's thread was 42 to 54% busy before the cut, and 88 to 98% for its next 3 s.
+
+| Where a mean write's 642 ms went | ms | Measured as |
+|---|---|---|
+| Waiting in the guest, behind its 64 requests | 520 | The generator's mean less the gateways' |
+| Network and run queues | 80 | The relay |
+| Disk | 8 for each copy; 2.3 on the median machine | `catena_storage_sync_seconds` |
+| Computing | 0.4 | CPU time of three servers and a gateway |
+| The rest: pacing, resends, order within a volume | 18 to 34 | The difference, with syncs in series or in parallel |
+
+### What it shows
+
+- **The tail is a few machines.** The host withheld more than a core from 18 of the 150 storage machines, which need 2.6. The relay
+  through the worst ten had a median of 110 to 280 ms. At 150 ms a volume with 430 requests/s falls behind for as long as that lasts, and
+  the three busiest volumes of each client send 12% of all requests. Six machines were slow for 100 s or more, and twenty others for 20 to 40 s at a time.
+- **Nothing acted on them.** The tolerance for a slow server follows the longest latency that gateways usually see, which these machines
+  set. It rose to 2.9 s, and one server was found slow before the heal.
+- **Probes add load when there is least room for it.** Gateways sent 873 a second each, near their limit, and storage machines 350. That is
+  105,000 exchanges of 4 KiB a second, each with a sync, beside 400,000 writes.
+- **A storage machine sends 2.2 packets for each record**, 17,400 a second.
+- **The heal caused three elections.** The leader yielded 1 s after the heal, because a follower heard returning servers first. Its two successors
+  each yielded after 2 s with "hears only server_count=0". The config service's p99 was 1.4 s.
+- **The window of rejoins sets the heal time**: 1,250 changes a second, with at most 14% of the budget in use.
+- **Two slow machines ran short of space credit during the cut**, and free space fell to 5.0%. Eight quiet volumes stalled for 40 to 91 s. That they had members there is a guess.
+
+**Beyond the peak the result is incomplete.** Steps of 8 s at up to 2.2 times the load drifted apart between the clients by a mistake in the
+script. The zone completed at most 630,000 writes in a second, 1.6 times the peak, and no answer was wrong.

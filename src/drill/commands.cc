@@ -72,6 +72,8 @@ void add_local_options(CLI::App& command, drill::DrillOptions& options) {
   command.add_option("--volumes", options.volume_count, "Default: 200 replicas for each server");
   add_usage_option(command, options.usage);
   add_workload_options(command, options.workload);
+  add_duration_option(command, "--warmup", options.warmup_duration,
+                      "Unmeasured load before the baseline; default a quarter of it");
   add_duration_option(command, "--baseline", options.baseline_duration, "Load before the fault");
   add_duration_option(command, "--fault", options.fault_duration,
                       "Length of the fault; copying the failed servers takes ten times as long");

@@ -53,7 +53,8 @@ Status Drill::apply_settings(std::size_t server_count, const SettingMap& scenari
 
 // The first seconds of the load are left out, because they open connections and fill caches.
 Status Drill::measure_baseline() {
-  CATENA_RETURN_IF_ERROR(wait_for_duration(options_.baseline_duration / 4));
+  CATENA_RETURN_IF_ERROR(wait_for_duration(
+      options_.warmup_duration > 0s ? options_.warmup_duration : options_.baseline_duration / 4));
   record_.baseline.begin_seconds = std::ceil(record_event("baseline"));
   const double end_seconds =
       record_.baseline.begin_seconds + std::ceil(to_seconds(options_.baseline_duration));

@@ -1,6 +1,7 @@
 #include "drill/judge.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "base/units.h"
@@ -14,6 +15,7 @@ namespace {
 using Checks = std::vector<Check>;
 
 constexpr double kMaxLatencyRatio = 1.2;
+constexpr double kMaxBaselineSpread = 1.5;  // Between the p99 of the halves of the baseline.
 constexpr double kMaxCopyRatio = 1.2;
 constexpr double kMaxHealSeconds = 60;
 constexpr double kMaxFastHealSeconds = 20;
@@ -46,6 +48,14 @@ void check_correctness(const DrillRecord& record, Checks& checks) {
            (record.is_filling || failures.no_space_count == 0)});
 }
 
+// Returns the untouched volumes' p99 in each half of the baseline, or 0 if it has no request.
+std::pair<double, double> get_baseline_halves(const DrillRecord& record) {
+  const auto [begin, end] = record.baseline;
+  const double middle = std::floor((begin + end) / 2);
+  return {get_untouched_p99_seconds(record, {begin, middle}),
+          get_untouched_p99_seconds(record, {middle, end})};
+}
+
 void check_latency(const DrillRecord& record, Checks& checks) {
   const std::vector<Phase> phases = list_phases(record);
   if (phases.empty()) {
@@ -59,10 +69,14 @@ void check_latency(const DrillRecord& record, Checks& checks) {
   }
   const double baseline = get_untouched_p99_seconds(record, record.baseline);
   check.is_passed = true;
+  double highest_p99 = 0;
+  bool has_empty_phase = false;
   for (const Phase& phase : phases) {
     const double p99 = get_untouched_p99_seconds(record, phase.period);
     check.measured += fmt::format("{} {:.2f}x, ", phase.name, divide(p99, baseline));
     check.is_passed = check.is_passed && p99 > 0 && p99 <= kMaxLatencyRatio * baseline;
+    highest_p99 = std::max(highest_p99, p99);
+    has_empty_phase = has_empty_phase || p99 == 0;
   }
   const auto get_worst_ratio = [&](const Period& period) {
     return divide(find_worst_p99_seconds(record, period, kUntouched), baseline);
@@ -71,6 +85,16 @@ void check_latency(const DrillRecord& record, Checks& checks) {
       "of {:.2f} ms; worst second {:.2f}x, and {:.2f}x in the baseline", 1000 * baseline,
       get_worst_ratio({phases.front().period.begin_seconds, phases.back().period.end_seconds}),
       get_worst_ratio(record.baseline));
+  // An unsteady baseline proves no pass. It still proves a failure against its slower half.
+  const auto [first, second] = get_baseline_halves(record);
+  const double slower = std::max(first, second);
+  if (slower > kMaxBaselineSpread * std::min(first, second) && !has_empty_phase &&
+      highest_p99 <= kMaxLatencyRatio * slower) {
+    check = make_inapplicable_check(
+        check.key, check.promise,
+        fmt::format("the baseline is not steady: its halves have a p99 of {:.2f} and {:.2f} ms; {}",
+                    1000 * first, 1000 * second, check.measured));
+  }
 }
 
 void check_resume(const DrillRecord& record, Checks& checks) {

@@ -40,6 +40,7 @@ DrillRecord make_record(FaultKind kind) {
                      .outage = Outage{kind, {kFaultSecond, kHealSecond}, 160'000, 8000, 5, 5}};
   record.load.timelines.assign(1, std::vector<bench::Statistics>(kEndSecond));
   record.load.timelines[kUntouched][0].write_latency.record(10ms);
+  record.load.timelines[kUntouched][kFaultSecond - 1].write_latency.record(10ms);
   for (std::size_t second = kFaultSecond; second < kEndSecond; ++second) {
     record.load.timelines[kUntouched][second].write_latency.record(11900us);
   }
@@ -230,6 +231,24 @@ TEST(JudgeTest, UntouchedLatencyIsNotApplicableWithoutUntouchedVolumes) {
   record.load.volumes.pop_back();
   record.load.timelines.clear();
   EXPECT_EQ(get_verdict(record, "untouched_latency"), "not applicable");
+}
+
+TEST(JudgeTest, UnsteadyBaselineGivesNoPass) {
+  for (const std::size_t slow_second : {std::size_t{0}, kFaultSecond - 1}) {
+    DrillRecord record = make_record(FaultKind::kPartition);
+    bench::Histogram& latency = record.load.timelines[kUntouched][slow_second].write_latency;
+    latency.record(14ms);
+    EXPECT_EQ(get_verdict(record, "untouched_latency"), "pass");
+    latency.record(16ms);
+    EXPECT_EQ(get_verdict(record, "untouched_latency"), "not applicable");
+  }
+}
+
+TEST(JudgeTest, PhaseFailsAgainstTheSlowerHalfOfAnUnsteadyBaseline) {
+  DrillRecord record = make_record(FaultKind::kPartition);
+  record.load.timelines[kUntouched][0].write_latency.record(100ms);
+  record.load.timelines[kUntouched][kFaultSecond].write_latency.record(125ms);
+  EXPECT_EQ(get_verdict(record, "untouched_latency"), "FAIL");
 }
 
 TEST(JudgeTest, AcceptsAStaleAnswerIfTheScenarioRemovesTheLeader) {

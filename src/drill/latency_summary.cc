@@ -16,9 +16,7 @@ using nlohmann::ordered_json;
 // Indexed by VolumeGroup.
 constexpr std::array kGroupNames = {"untouched", "touched", "isolated"};
 
-ordered_json describe_period(const DrillRecord& record, const Period& period,
-                             std::optional<std::uint32_t> group) {
-  const bench::Statistics statistics = sum_period(record, period, group);
+ordered_json describe_statistics(const bench::Statistics& statistics, const Period& period) {
   const auto describe = [&](const bench::Histogram& latency) {
     const auto get_ms = [&](double quantile) {
       return 1000 * to_seconds(latency.get_quantile(quantile));
@@ -96,10 +94,16 @@ double get_isolated_write_fraction(const DrillRecord& record) {
 ordered_json describe_latencies(const DrillRecord& record) {
   ordered_json result;
   const auto add_period = [&](const char* name, const Period& period) {
-    result[name]["all"] = describe_period(record, period, std::nullopt);
+    result[name]["all"] = describe_statistics(sum_period(record, period, std::nullopt), period);
     const std::size_t group_count = record.load.timelines.size();
     for (std::uint32_t group = 0; group_count > 1 && group < group_count; ++group) {
-      result[name][kGroupNames.at(group)] = describe_period(record, period, group);
+      result[name][kGroupNames.at(group)] =
+          describe_statistics(sum_period(record, period, group), period);
+    }
+    if (group_count > kIsolated) {
+      bench::Statistics reachable = sum_period(record, period, kUntouched);
+      reachable.merge(sum_period(record, period, kTouched));
+      result[name]["reachable"] = describe_statistics(reachable, period);
     }
   };
   add_period("baseline", record.baseline);

@@ -45,6 +45,7 @@ struct DrillOptions {
   std::uint64_t volume_count = 0;  // 0 means 200 replicas for each server.
   double usage = kDefaultUsage;
   bench::Workload workload = make_default_workload(0);  // A rate of 0 means the scenario's.
+  Duration warmup_duration{};                           // 0 means a quarter of the baseline.
   Duration baseline_duration = 15s;
   Duration fault_duration{};  // 0 means the scenario's default.
   Duration tail_duration = 5s;

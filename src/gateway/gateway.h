@@ -15,6 +15,7 @@
 #include "base/lifetime.h"
 #include "gateway/attachment.h"
 #include "gateway/config_client.h"
+#include "gateway/connection_keeper.h"
 #include "gateway/gateway_context.h"
 #include "gateway/server_monitor.h"
 #include "gateway/volume_directory.h"
@@ -139,6 +140,7 @@ class Gateway final : public VolumeDirectory,
   std::map<VolumeId, std::unique_ptr<FlattenStep>> flatten_steps_;
   Timer progress_timer_;
   Timer eviction_timer_;
+  ConnectionKeeper connection_keeper_;
   Timer connection_timer_;
   Lifetime lifetime_;
 };

@@ -68,6 +68,10 @@ void Gateway::look_up_snapshot(const std::string& name, const proto::ClientIdent
       finish(std::unexpected(volume.error()));
       return;
     }
+    if (!is_format_3_enabled()) {
+      finish(make_error(ErrorCode::kNotFound, "the zone has no snapshots yet"));
+      return;
+    }
     if (volume->name_history().has_other_tenant() && identity.tenant().empty() &&
         !is_pinned(identity)) {
       finish(make_error(ErrorCode::kFailedPrecondition,

@@ -54,7 +54,7 @@ class LayerMerger {
   PageCache::Pins pins_;
   bool is_fetching_ = false;
   bool is_paused_ = false;
-  bool has_guest_request_ = false;  // Since the last step.
+  bool has_guest_request_ = false;                   // Since the last step.
   TimePoint guest_request_time_ = TimePoint::min();  // Of the last step that found one.
   bool has_turn_advanced_ = false;
 };

@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "sim/checks/violation.h"
 #include "sim/cluster/clone_workload.h"
 #include "sim/cluster/scenario_fixture.h"
 #include "wire/write_codec.h"
@@ -48,7 +49,29 @@ class CloneTest : public ScenarioTest {
         world_.run_until([&] { return get_record(name).spec().parent().is_released(); }, 120s));
   }
 
+  // Connects the same process each time, to the first gateway.
+  void connect_client(const std::string& name) {
+    Gateway& gateway = *cluster_->get_node(kFirstGateway).gateway;
+    proto::ClientIdentity identity;
+    identity.set_program("qemu");
+    identity.set_process("qemu");
+    identity.set_start_time(to_seconds(world_.get_time()));
+    gateway.find_volume(name, identity, [&](const Result<proto::VolumeSpec>& spec) {
+      attachment_ = gateway.attach_volume(spec.value().id(), identity);
+    });
+    require(world_.run_until([&] { return attachment_ != nullptr; }, 30s), "no connection");
+    world_.run_for(1s);
+  }
+
+  IoResult read_first_block() {
+    std::optional<IoResult> result;
+    attachment_->read(0, kBlockSize, [&](IoResult value) { result = std::move(value); });
+    require(world_.run_until([&] { return result.has_value(); }, 30s), "the read has no result");
+    return result.value();
+  }
+
   std::optional<CloneWorkload> clones_;
+  std::unique_ptr<Attachment> attachment_;
 };
 
 TEST_F(CloneTest, CloneUsesOnlyTheSpaceOfItsWrites) {
@@ -116,31 +139,31 @@ TEST_F(CloneTest, RestartedGatewayReadsAncestorsWithoutTheConfigService) {
   clones_->create_snapshot("clone@base");
   clones_->clone_snapshot("clone@base", "leaf");
   clones_->wait_until_idle();
-  Node& node = cluster_->get_node(kFirstGateway);
-  proto::ClientIdentity identity;
-  identity.set_program("qemu");
-  identity.set_process("qemu");
-  identity.set_start_time(to_seconds(world_.get_time()));
-  std::unique_ptr<Attachment> attachment;
-  const auto connect = [&] {
-    node.gateway->find_volume("leaf", identity, [&](const Result<proto::VolumeSpec>& spec) {
-      attachment = node.gateway->attach_volume(spec.value().id(), identity);
-    });
-    ASSERT_TRUE(world_.run_until([&] { return attachment != nullptr; }, 30s));
-    world_.run_for(1s);
-  };
-  connect();
+  connect_client("leaf");
 
   stop_config_service();
-  attachment = nullptr;
+  attachment_ = nullptr;
   cluster_->stop_node(kFirstGateway, StopMode::kCrash);
   cluster_->start_node(kFirstGateway);
-  connect();
-  std::optional<IoResult> result;
-  attachment->read(0, kBlockSize, [&](IoResult value) { result = std::move(value); });
-  ASSERT_TRUE(world_.run_until([&] { return result.has_value(); }, 30s));
-  EXPECT_EQ(result.value().status, IoStatus::kOk);
-  EXPECT_NE(result.value().data.front().take_value<std::uint64_t>(), 0);
+  connect_client("leaf");
+  IoResult result = read_first_block();
+  ASSERT_EQ(result.status, IoStatus::kOk);
+  EXPECT_NE(result.data.front().take_value<std::uint64_t>(), 0);
+}
+
+// The deletion reverts the volume to its snapshot.
+TEST_F(CloneTest, GatewayWithoutTheConfigServiceReadsNoDeletedSource) {
+  start_with_clone();
+  clones_->write_sectors("image", {{0, kImageSectors}});
+  clones_->wait_until_idle();
+  connect_client("image");
+  ASSERT_EQ(read_first_block().status, IoStatus::kOk);
+  for (const NodeId replica : cluster_->list_nodes(Role::kConfig)) {
+    cluster_->get_network().partition(kFirstGateway, replica);
+  }
+  clones_->delete_view("image");
+  clones_->wait_until_idle();
+  EXPECT_EQ(read_first_block().status, IoStatus::kDeleted);
 }
 
 TEST_F(CloneTest, ClonesOnOneGatewayReadEachBlockOfTheParentOnce) {
@@ -240,6 +263,29 @@ class SeparateCloneTest : public CloneTest {
     ASSERT_EQ(std::ranges::find_first_of(servers, list_members("clone")), servers.end());
   }
 };
+
+TEST_F(SeparateCloneTest, CloneThatWaitsForItsParentIsReportedAsStalled) {
+  start_with_clone();
+  ASSERT_NO_FATAL_FAILURE(require_separate_chains());
+  connect_client("clone");
+  for (const NodeId server : list_members("image")) {
+    cluster_->stop_node(server, StopMode::kCrash);
+  }
+  std::optional<IoStatus> status;
+  attachment_->read(0, kBlockSize, [&](const IoResult& result) { status = result.status; });
+  world_.run_for(10s);
+  EXPECT_EQ(status, std::nullopt);
+  const auto response =
+      execute_admin_request(*cluster_, parse_admin_request("explain_volume { name: 'clone' }"));
+  EXPECT_EQ(std::ranges::count(response.value().explanation().causes(), "guest_stall",
+                               &admin::Problem::kind),
+            1)
+      << response->ShortDebugString();
+
+  start_servers();
+  ASSERT_TRUE(world_.run_until([&] { return status.has_value(); }, 60s));
+  EXPECT_EQ(status, IoStatus::kOk);
+}
 
 TEST_F(SeparateCloneTest, RebuildThatMissesACloneRemovesNoSnapshot) {
   start_with_clone();

@@ -66,7 +66,8 @@ bool SnapshotAttachment::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is
 
 Attachment::Completion SnapshotAttachment::track_request(Completion completion) {
   ++request_count_;
-  return [this, completion = std::move(completion)](IoResult result) mutable {
+  return [this, wait = reader_.get_volume().track_wait(spec_.id()),
+          completion = std::move(completion)](IoResult result) mutable {
     --request_count_;
     finish_close_if_drained();
     if (result.status == IoStatus::kDeleted) {

@@ -114,6 +114,16 @@ void ViewReader::send_request(GuestRequest request, Completion completion) {
   sender_(std::move(request));
 }
 
+ViewReader::Completion ViewReader::track_parent_wait(Completion completion) {
+  const VolumeId id =
+      view_.snapshot_id != 0 ? VolumeId{view_.snapshot_id} : volume_.get_spec().id();
+  return
+      [wait = volume_.track_wait(id), completion = std::move(completion)](IoResult result) mutable {
+        wait = nullptr;
+        completion(std::move(result));
+      };
+}
+
 void ViewReader::run_attempts(Attempt attempt, Completion completion) {
   attempt(lifetime_.guard([attempt, completion = std::move(completion)](IoResult result) mutable {
     if (result.status == IoStatus::kNoParent) {
@@ -145,6 +155,7 @@ void ViewReader::add_inherited_data(Interval range, IoResult own, Completion com
     return;
   }
   count_probe("gateway.inherited_read");
+  completion = track_parent_wait(std::move(completion));
   const std::vector<Interval> inherited = own.inherited.get_intervals();
   const auto parts = std::make_shared<std::vector<IoResult>>(inherited.size());
   const auto join = join_completions(
@@ -222,6 +233,7 @@ void ViewReader::add_inherited_allocation(std::uint64_t offset, std::uint32_t ma
     completion({.status = IoStatus::kNoParent});
     return;
   }
+  completion = track_parent_wait(std::move(completion));
   const Interval range{offset, offset + std::min(own.examined_length, changes.examined_length)};
   parent->query_allocation(
       range, max_range_count,
@@ -235,6 +247,7 @@ void ViewReader::add_inherited_allocation(std::uint64_t offset, std::uint32_t ma
 }
 
 void ViewReader::fill_blocks(Interval range, Completion completion) {
+  completion = track_parent_wait(std::move(completion));
   const auto send_fill = [this, range](const IoResult& inherited, Completion finish) {
     Buffer data = concatenate_data(inherited);
     volume_.submit_internal_request({.kind = RequestKind::kWrite,

@@ -50,6 +50,7 @@ class ViewReader {
   using Attempt = std::function<void(Completion)>;
 
   void send_request(GuestRequest request, Completion completion);
+  Completion track_parent_wait(Completion completion);
   // Repeats `attempt` once if the parent is gone, since a flattening may have just ended.
   void run_attempts(Attempt attempt, Completion completion);
   void add_inherited_data(Interval range, IoResult own, Completion completion);

@@ -85,6 +85,26 @@ void VolumeClient::add_reference() {
   }
 }
 
+std::shared_ptr<const void> VolumeClient::track_wait(VolumeId export_id) {
+  if (tracked_waits_.size() == tracked_waits_.capacity()) {
+    std::erase_if(tracked_waits_, [](const auto& wait) { return wait.expired(); });
+    tracked_waits_.reserve(2 * tracked_waits_.size());
+  }
+  const auto wait =
+      std::make_shared<const std::pair<VolumeId, TimePoint>>(export_id, context_.loop.get_time());
+  tracked_waits_.push_back(wait);
+  return wait;
+}
+
+Duration VolumeClient::get_tracked_time(absl::FunctionRef<bool(VolumeId)> is_selected) const {
+  for (const auto& weak_wait : tracked_waits_) {
+    if (const auto wait = weak_wait.lock(); wait != nullptr && is_selected(wait->first)) {
+      return context_.loop.get_time() - wait->second;
+    }
+  }
+  return 0ns;
+}
+
 void VolumeClient::add_spec_callback(const std::shared_ptr<Callback>& callback) {
   std::erase_if(spec_callbacks_, [](const auto& earlier) { return earlier.expired(); });
   spec_callbacks_.push_back(callback);
@@ -693,13 +713,16 @@ Duration VolumeClient::get_waiting_time(TimePoint now) {
       arrival_time = std::min(arrival_time, session.get_open_wait_time());
     }
   }
-  return std::max(now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns);
+  return std::max({now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns,
+                   get_tracked_time([this](VolumeId id) { return id == get_spec().id(); })});
 }
 
 bool VolumeClient::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
   return std::ranges::any_of(context_.volumes, [&](VolumeClient* other) {
-    return other != this && is_selected(other->get_spec().id()) &&
-           other->get_waiting_time(context_.loop.get_time()) >= kDelayedRequestAge;
+    return other != this &&
+           (other->get_tracked_time(is_selected) >= kDelayedRequestAge ||
+            (is_selected(other->get_spec().id()) &&
+             other->get_waiting_time(context_.loop.get_time()) >= kDelayedRequestAge));
   });
 }
 

@@ -73,6 +73,9 @@ class VolumeClient final : private ClientSession::Handler {
   void remove_reference() { --reference_count_; }
   // Takes a valid read, query or fill that belongs to no attachment. Its completion always runs.
   void submit_internal_request(GuestRequest request);
+  // While the result exists, a guest of this volume or of its snapshot `export_id` counts as
+  // waiting for a request that is not its own, such as the read of a parent.
+  [[nodiscard]] std::shared_ptr<const void> track_wait(VolumeId export_id);
   // Runs `callback`, if it still exists, after each change of the spec.
   void add_spec_callback(const std::shared_ptr<Callback>& callback);
 
@@ -128,6 +131,8 @@ class VolumeClient final : private ClientSession::Handler {
 
   // Returns the age of the oldest guest request, without its wait for the rate limits.
   Duration get_waiting_time(TimePoint now);
+  // Returns the age of the oldest tracked wait of an export that `is_selected` accepts.
+  [[nodiscard]] Duration get_tracked_time(absl::FunctionRef<bool(VolumeId)> is_selected) const;
   // Calls `function` with the read window and with both windows of each client.
   template <typename Function>
   void for_each_window(Function function);
@@ -170,6 +175,8 @@ class VolumeClient final : private ClientSession::Handler {
   };
   std::unique_ptr<InternalRequests> internal_;  // Null until there is one.
   std::size_t reference_count_ = 0;
+  // Oldest first. Each has its export's id and its start time.
+  std::vector<std::weak_ptr<const std::pair<VolumeId, TimePoint>>> tracked_waits_;
   std::vector<std::weak_ptr<Callback>> spec_callbacks_;
 
   std::vector<std::weak_ptr<Callback>> probe_callbacks_;  // For the next probe.

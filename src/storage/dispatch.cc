@@ -142,10 +142,14 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
     return;
   }
   const auto view = body.take_value<ReadView>();
-  if (ChainMember* member = find_member(table, *request)) {
-    if (request->max_interval_count == kRecordQuery) {
+  const Replica* replica = table.find_replica(request->volume);
+  if (ChainMember* member = replica == nullptr ? nullptr : replica->find_member(request->epoch)) {
+    // A hidden volume is reverted, so a gateway that is cut off must not use its live blocks.
+    if (const proto::Volume& record = replica->find_log()->get_activation();
+        request->max_interval_count == kRecordQuery ||
+        (record.spec().is_hidden() && view.value_or(ReadView()).snapshot_id == 0)) {
       send_protobuf(table.get_context().transport, sender, Lane::kData, MessageType::kChainUpdate,
-                    table.find_replica(request->volume)->find_log()->get_activation());
+                    record);
     }
     member->handle_read(sender, *request, view);
   } else if (!try_hold_request(

@@ -52,7 +52,8 @@ class TlsClient:
             handle.set_tls_psk_file(str(self.directory / "keys.psk"))
         else:
             handle.set_tls_certificates(str(self.directory))
-        handle.set_export_name("" if is_listing else self.cluster.get_pinned_name(volume))
+        handle.set_export_name(volume if is_listing or "@" in volume
+                               else self.cluster.get_pinned_name(volume))
         handle.connect_tcp(*self.address.rsplit(":", 1))
         return handle
 
@@ -93,6 +94,20 @@ def test_credential_opens_and_lists_only_its_tenants_volumes(cluster: Cluster, m
         with pytest.raises(nbd.Error, match="no export named"):
             client.connect(f"beta{index}")
     client.run_qemu_io("alpha0", "read -P 7 0 1M", priority="NORMAL:-VERS-TLS1.3")
+
+
+def test_snapshot_has_the_tenant_of_its_volume(cluster: Cluster) -> None:
+    """The operator's clone for another tenant opens the data, but not the snapshot."""
+    owner, other = (TlsClient(cluster, "psk", f"{tenant}-host", tenant)
+                    for tenant in ("alpha", "beta"))
+    owner.run_qemu_io("alpha0", "write -P 7 0 4k")
+    cluster.run("snapshot", "create", "alpha0@base")
+    cluster.run("volume", "clone", "alpha0@base", "copy", "--tenant", "beta")
+    assert owner.connect("alpha0@base").pread(4096, 0) == b"\7" * 4096
+    assert other.connect("copy").pread(4096, 0) == b"\7" * 4096
+    for client, name in ((other, "alpha0@base"), (owner, "copy")):
+        with pytest.raises(nbd.Error, match="no export named"):
+            client.connect(name)
 
 
 @pytest.mark.parametrize("method", METHODS)

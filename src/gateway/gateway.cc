@@ -21,7 +21,6 @@ namespace {
 constexpr Duration kConfigTimeout = 10s;
 // Below the time after which the NBD server closes a negotiation, so that the client gets a cause.
 constexpr Duration kLookupTimeout = 25s;
-constexpr Duration kConnectionCheckInterval = 1s;
 // Even a cached name is looked up, because its volume may just have been resized or replaced.
 constexpr Duration kCachedLookupTimeout = 200ms;
 constexpr Duration kEvictionInterval = 1min;
@@ -49,6 +48,7 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
                                                std::bind_front(&Gateway::get_client_by_id, this))),
       progress_timer_(loop),
       eviction_timer_(loop),
+      connection_keeper_(transport),
       connection_timer_(loop) {
   transport.set_handler(this);
   restore_sessions();
@@ -380,10 +380,11 @@ void Gateway::handle_flatten_step(NodeId leader, proto::FlattenStep step) {
 }
 
 void Gateway::connect_to_members() {
+  connection_keeper_.start_round();
   for (const VolumeId volume : list_volume_ids()) {
-    clients_.at(volume)->connect_to_members();
+    clients_.at(volume)->connect_to_members(connection_keeper_);
   }
-  connection_timer_.start(kConnectionCheckInterval, [this] { connect_to_members(); });
+  connection_timer_.start(ConnectionKeeper::kRoundInterval, [this] { connect_to_members(); });
 }
 
 // The order of `clients_` differs between runs of one simulation.
@@ -395,6 +396,7 @@ std::vector<VolumeId> Gateway::list_volume_ids() const {
 }
 
 void Gateway::handle_connection_closed(NodeId peer, Lane lane) {
+  connection_keeper_.handle_connection_closed(peer);
   if (get_role(peer) == Role::kConfig) {
     config_.handle_connection_closed(peer);
   } else if (lane == Lane::kData && monitor_.get_peers().handle_connection_closed(peer)) {

@@ -5,6 +5,7 @@
 
 #include "base/block.h"
 #include "base/probe.h"
+#include "gateway/connection_keeper.h"
 #include "gateway/volume_attachment.h"
 #include "wire/codec.h"
 #include "wire/writer_description.h"
@@ -91,7 +92,8 @@ void VolumeClient::add_spec_callback(const std::shared_ptr<Callback>& callback) 
 
 void VolumeClient::submit_internal_request(GuestRequest request) {
   if (internal_ == nullptr) {
-    internal_.reset(new InternalRequests{.fill_window = WriteWindow(context_, record_, *this)});
+    RequestWindow::Handler& handler = *this;
+    internal_ = std::make_unique<InternalRequests>(context_, record_, handler);
     internal_->fill_window.resume(LogIndex{1});  // A fill needs no acquisition.
   }
   request.is_probe = true;
@@ -625,10 +627,10 @@ void VolumeClient::start_handover(ClientSession::HandoverCallback callback) {
   dispatch_requests();
 }
 
-void VolumeClient::connect_to_members() {
+void VolumeClient::connect_to_members(ConnectionKeeper& keeper) {
   if (!is_deleted() && std::ranges::any_of(clients_.get_sessions(), &ClientSession::may_own)) {
     for (const proto::Member& member : record_.members()) {
-      context_.transport.connect(NodeId{member.server()}, Lane::kData);
+      keeper.keep_connection(NodeId{member.server()});
     }
   }
 }

@@ -11,6 +11,8 @@
 
 namespace catena {
 
+class ConnectionKeeper;
+
 // One volume in a gateway: its cached record, its attachments and their requests.
 class VolumeClient final : private ClientSession::Handler {
  public:
@@ -51,7 +53,7 @@ class VolumeClient final : private ClientSession::Handler {
   void start_handover(ClientSession::HandoverCallback callback);
   // Keeps a connection to each member while a client may own the volume, because the head cannot
   // connect to a gateway to ask about its owner.
-  void connect_to_members();
+  void connect_to_members(ConnectionKeeper& keeper);
   // Sends the control requests, and as many fragments as the windows and the rate limits allow.
   void dispatch_requests() override;
   void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {
@@ -158,6 +160,10 @@ class VolumeClient final : private ClientSession::Handler {
   ClientTable clients_;
 
   struct InternalRequests {
+    InternalRequests(GatewayContext& context, const proto::Volume& volume,
+                     RequestWindow::Handler& handler)
+        : fill_window(context, volume, handler) {}
+
     GuestRequestList prepaid_reads;  // They do not wait behind reads that the rate limits hold.
     GuestRequestList fills;
     WriteWindow fill_window;

@@ -19,6 +19,7 @@ The problem, each option with its numbers, and the choice.
 - [build-and-test-times](design/build-and-test-times.md): Build and test times
 - [capacity-simulator](design/capacity-simulator.md): A simulator with capacity
 - [chain-change](design/chain-change.md): One etcd write and two flushes per chain change
+- [cinder-driver](design/cinder-driver.md): The Cinder driver
 - [config-availability](design/config-availability.md): Answering within 2 s without a leader
 - [config-chain-changes](design/config-chain-changes.md): Chain changes in the config leader
 - [config-components](design/config-components.md): Splitting the config leader into components
@@ -31,6 +32,7 @@ The problem, each option with its numbers, and the choice.
 - [data-path-trade-offs](design/data-path-trade-offs.md): Trade-offs of the data path
 - [delegated-change](design/delegated-change.md): The head runs the changes of a working chain
 - [deployment-changes](design/deployment-changes.md): Changing a running deployment
+- [discard](design/discard.md): Discarding freed space
 - [discarded-history](design/discarded-history.md): Discarded history must not return
 - [disk-io](design/disk-io.md): Disk requests
 - [distinct-id-types](design/distinct-id-types.md): Distinct types for volume ids, epochs and log indexes
@@ -56,6 +58,7 @@ The problem, each option with its numbers, and the choice.
 - [lost-blocks](design/lost-blocks.md): Damage on more than one server
 - [mass-faults](design/mass-faults.md): The leader's work in a mass fault
 - [node-authentication](design/node-authentication.md): Authentication between nodes
+- [nvme-target](design/nvme-target.md): The NVMe/TCP target
 - [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
 - [ownership-in-the-gateway](design/ownership-in-the-gateway.md): Ownership in the gateway
 - [ownership](design/ownership.md): Exclusive ownership
@@ -249,6 +252,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [outdated-verdict-on-a-link](bugs/outdated-verdict-on-a-link.md): A link that had healed seconds ago evicted a server
 - [overload-collapse](bugs/overload-collapse.md): A collapse without a fault
 - [oversized-lookup](bugs/oversized-lookup.md): Long export names aborted a gateway or all config replicas
+- [overwrite-counted-as-growth](bugs/overwrite-counted-as-growth.md): An overwrite counted as a copy's progress, and recovery entered the reserve
 - [overwrite-credit](bugs/overwrite-credit.md): Credit for overwrites was spent on new blocks
 - [page-joins-evicted-before-their-turn](bugs/page-joins-evicted-before-their-turn.md): Page joins that were evicted before their turn
 - [pause-at-resize](bugs/pause-at-resize.md): A domain paused at `volume resize --reconnect`
@@ -258,6 +262,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [read-errors-in-recovery](bugs/read-errors-in-recovery.md): Recovery misjudged two read errors
 - [read-only-at-head](bugs/read-only-at-head.md): A read-only volume acknowledged writes
 - [read-write-on-a-cut-off-gateway](bugs/read-write-on-a-cut-off-gateway.md): A cut-off gateway kept refusing writes after `--read-write`
+- [reader-behind-a-down-gateway](bugs/reader-behind-a-down-gateway.md): `volume delete` missed a reader whose gateway was down
 - [reads-at-the-reserve](bugs/reads-at-the-reserve.md): Open: with one copy and every other server at the reserve, reads wait
 - [rebuild-adopted-former-member](bugs/rebuild-adopted-former-member.md): A rebuild without --force continued from a former member
 - [rebuild-deleted-moved-volume](bugs/rebuild-deleted-moved-volume.md): A second rebuild deleted a volume that had moved
@@ -334,6 +339,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [suspended-host](bugs/suspended-host.md): A suspended host answered a read from an expired lease
 - [tenant-probe-in-outage](bugs/tenant-probe-in-outage.md): A config outage revealed other tenants' volume names
 - [tests-that-fail-under-load](bugs/tests-that-fail-under-load.md): Tests whose setup failed on a loaded machine
+- [three-old-disks-in-the-window](bugs/three-old-disks-in-the-window.md): Three old disks recorded no rollback
 - [top-without-leader](bugs/top-without-leader.md): `catena top` waited 30 s without a leader
 - [trimmed-blocks-of-a-rejoined-replica](bugs/trimmed-blocks-of-a-rejoined-replica.md): A rejoined replica filled its server with trimmed blocks
 - [truncated-compressed-image](bugs/truncated-compressed-image.md): A truncated compressed image was imported with wrong data

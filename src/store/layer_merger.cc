@@ -15,6 +15,7 @@ constexpr std::size_t kMaxWaitingEntryCount = 1024;
 constexpr Duration kRetryDelay = 1s;
 // See journal/design/snapshot-merge-pacing.md.
 constexpr Duration kPausePerEntry = 100us;
+constexpr int kBurstEntryCount = 2048;  // So a small layer is freed at once.
 constexpr Duration kGuestActivityWindow = 100ms;
 
 // Returns each sequence of entries between lost ones, after a hole that erases it from its map.
@@ -154,11 +155,16 @@ void LayerMerger::pause_for_guests(std::size_t entry_count) {
   if (std::exchange(has_guest_request_, false)) {
     guest_request_time_ = now;
   }
-  is_paused_ = now < guest_request_time_ + kGuestActivityWindow &&
-               !state_.maps.get_policy().is_nearly_full(state_.maps.get_used_blocks());
+  if (now >= guest_request_time_ + kGuestActivityWindow ||
+      state_.maps.get_policy().is_nearly_full(state_.maps.get_used_blocks())) {
+    return;
+  }
+  resume_time_ = std::max(resume_time_, now - (kPausePerEntry * kBurstEntryCount)) +
+                 (kPausePerEntry * static_cast<int>(entry_count));
+  is_paused_ = resume_time_ > now;
   if (is_paused_) {
     count_probe("store.layer_merge_paused");
-    state_.io.start_timer(kPausePerEntry * entry_count, [this] {
+    state_.io.start_timer(resume_time_ - now, [this] {
       is_paused_ = false;
       state_.io.request_progress();
     });

@@ -14,7 +14,7 @@ namespace catena {
 // into the lowest map of its layer, which releases what they replace, and then removes that map.
 // Every step is logged. It copies no data, so it needs no free block.
 //
-// While guests use the store, it pauses after each step, unless the store is nearly full.
+// While guests use the store, it keeps to a fixed rate, unless the store is nearly full.
 //
 // Lost entries stay, because the blocks that they hide let a repair proceed without free space. The
 // merge of such a map ends when they are repaired or overwritten.
@@ -54,6 +54,7 @@ class LayerMerger {
   PageCache::Pins pins_;
   bool is_fetching_ = false;
   bool is_paused_ = false;
+  TimePoint resume_time_ = TimePoint::min();
   bool has_guest_request_ = false;                   // Since the last step.
   TimePoint guest_request_time_ = TimePoint::min();  // Of the last step that found one.
   bool has_turn_advanced_ = false;

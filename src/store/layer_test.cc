@@ -375,6 +375,22 @@ TEST_F(LargeLayerTest, MergeUnderWritesSurvivesPowerLosses) {
   expect_clean(count_visible_blocks());
 }
 
+TEST_F(LargeLayerTest, MergeKeepsItsRateOnlyWhileGuestsUseTheStore) {
+  const auto is_merging = [this] {
+    return std::ranges::any_of(store->get_layer_usage(kVolume), &LayerUsage::is_merging);
+  };
+  delete_random_snapshots(12);
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_TRUE(read(kVolume, {0, 1}));
+    world.run_for(10ms);
+  }
+  EXPECT_TRUE(is_merging());
+
+  world.run_for(300ms);
+
+  EXPECT_FALSE(is_merging());
+}
+
 TEST_F(LargeLayerTest, CopyFromAnOlderLayoutEqualsTheMergedSource) {
   LayerLayout copy_layout{.index = layout_.index + 1,
                           .snapshot_indexes = {layout_.snapshot_indexes[7]}};

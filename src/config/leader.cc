@@ -100,7 +100,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
   // silent, and its live process is heard again.
   if (heartbeat.incarnation() == server.previous_incarnation &&
-      server.liveness != Liveness::kUnreachable) {
+      !is_unreachable(server)) {
     return reply;
   }
   if (heartbeat.has_small_requests()) {
@@ -275,7 +275,7 @@ void Leader::handle_tick() {
   open_format_gate();
   has_heard_all_servers_ = has_heard_all_servers_ ||
                            std::ranges::none_of(zone_.health.get_servers(), [&](const auto& entry) {
-                             return entry.second.liveness == Liveness::kUnknown &&
+                             return is_unknown(entry.second) &&
                                     entry.second.failure_time == kDistantPast;
                            });
   // A change of a working chain would stall its I/O until the store commits again.

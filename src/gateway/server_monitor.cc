@@ -5,25 +5,24 @@
 
 #include "base/median.h"
 #include "health/probe_messages.h"
+#include "health/report_timing.h"
 #include "wire/message_type.h"
 
 namespace catena {
 namespace {
 
 constexpr Duration kSilenceTimeout = 1s;
-constexpr Duration kPolicyLifetime = 3s;
 constexpr double kRoundsPerSecond = 50;
 constexpr double kRoundBurst = 16;
-// An answer after this fraction of the tolerance starts a round, once in so many requests.
+// An answer after this fraction of the tolerance starts a round, once in kSampleSize requests.
 constexpr int kLateAnswerDivisor = 8;
-constexpr std::uint64_t kRequestsPerRound = 200;
 constexpr Duration kTransferLatencyMemory = 10s;
 
 // The usual latency is the median of the longest latencies of several windows, so a fault that is
 // detected within seconds does not raise it.
 constexpr Duration kMinWindowDuration = 500ms;
 constexpr Duration kMaxWindowDuration = 1500ms;
-constexpr std::uint64_t kMinWindowRequestCount = 200;
+constexpr std::uint64_t kSampleSize = 200;  // The fewest requests of a window.
 constexpr std::size_t kMinWindowCount = 3;
 constexpr std::size_t kMaxWindowCount = 15;
 
@@ -50,10 +49,11 @@ void ServerMonitor::set_policy(const proto::HealthPolicy& policy) {
   for (const std::uint32_t server : policy.slow_servers()) {
     slow_servers_.push_back(NodeId{server});
   }
+  std::ranges::sort(slow_servers_);
 }
 
 void ServerMonitor::record_answer(const proto::Volume& volume, Duration latency) {
-  if (++unprobed_request_count_ >= kRequestsPerRound &&
+  if (++unprobed_request_count_ >= kSampleSize &&
       latency >= peers_.get_tolerance() / kLateAnswerDivisor) {
     probe_chain(volume);
   }
@@ -63,7 +63,7 @@ void ServerMonitor::record_answer(const proto::Volume& volume, Duration latency)
   if (now - window_start_ > kMaxWindowDuration) {
     window_latencies_.clear();
   } else if (now - window_start_ < kMinWindowDuration ||
-             window_request_count_ < kMinWindowRequestCount) {
+             window_request_count_ < kSampleSize) {
     return;
   } else {
     window_latencies_.push_back(window_latency_);
@@ -119,8 +119,8 @@ bool ServerMonitor::is_unreachable(NodeId server) {
 }
 
 bool ServerMonitor::is_slow(NodeId server) const {
-  return std::ranges::count(slow_servers_, server) != 0 &&
-         loop_.get_time() - policy_time_ < kPolicyLifetime;
+  return std::ranges::binary_search(slow_servers_, server) &&
+         loop_.get_time() - policy_time_ < kHealthPolicyLifetime;
 }
 
 }  // namespace catena

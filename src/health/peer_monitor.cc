@@ -7,6 +7,7 @@
 #include "base/median.h"
 #include "base/probe.h"
 #include "health/probe_messages.h"
+#include "health/report_timing.h"
 #include "wire/message_type.h"
 
 namespace catena {
@@ -20,18 +21,15 @@ constexpr double kProbeBurst = 100;
 constexpr int kRoundTripFactor = 4;
 constexpr int kMinAllowanceDivisor = 16;
 constexpr int kSmoothingFactor = 4;
-constexpr Duration kLagMemory = 1s;
 // In tolerances.
 constexpr int kMaxPastLag = 4;
 constexpr int kConnectionAllowance = 4;
 constexpr int kMaxProbeInterval = 2;
 
-// A caller's interest lasts this long. A silent peer is remembered for longer, because a new
-// request must not wait for it again.
-constexpr Duration kRequestLifetime = 1s;
+// A silent peer is remembered for longer than others, because a new request must not wait for it
+// again.
 constexpr Duration kSilentPeerLifetime = 10s;
 
-constexpr Duration kReportInterval = 250ms;
 constexpr std::size_t kMaxReportedPeerCount = 8;
 
 }  // namespace
@@ -68,7 +66,7 @@ void PeerMonitor::set_policy(const proto::HealthPolicy& policy) {
     }
   }
   for (const proto::Member& member : policy.tested_servers()) {
-    get_peer(NodeId{member.server()}).test_end = get_running_time() + kRequestLifetime;
+    get_peer(NodeId{member.server()}).test_end = get_running_time() + kEvidenceLifetime;
   }
 }
 
@@ -102,7 +100,7 @@ void PeerMonitor::probe_peer(NodeId server) {
 bool PeerMonitor::watch_peer(NodeId server) {
   Peer& peer = get_peer(server);
   const Duration now = peer.request_time;
-  const bool is_new = std::exchange(peer.watch_end, now + kRequestLifetime) < now;
+  const bool is_new = std::exchange(peer.watch_end, now + kEvidenceLifetime) < now;
   if (is_new) {
     peer.message_time = now;
   }
@@ -188,10 +186,10 @@ void PeerMonitor::handle_tick() {
   absl::erase_if(peers_, [now](const auto& entry) {
     const Peer& peer = entry.second;
     const bool has_answered = !peer.is_closed && !peer.probe_start;
-    return now - peer.request_time > (has_answered ? 2 * kRequestLifetime : kSilentPeerLifetime);
+    return now - peer.request_time > (has_answered ? 2 * kEvidenceLifetime : kSilentPeerLifetime);
   });
   const double decay =
-      std::exp(-to_seconds(now - std::exchange(decay_time_, now)) / to_seconds(kLagMemory));
+      std::exp(-to_seconds(now - std::exchange(decay_time_, now)) / to_seconds(kEvidenceLifetime));
   update_reference(now);
   for (auto& [server, peer] : peers_) {
     peer.past_lag = from_seconds(to_seconds(peer.past_lag) * decay);
@@ -210,7 +208,7 @@ void PeerMonitor::send_due_probe(NodeId server, Peer& peer, Duration now) {
     // A verdict that a caller has waited for is kept current for as long as it is remembered.
     const bool was_watched = peer.watch_end != Duration::min();
     if ((was_watched || peer.next_probe_time) &&
-        now - peer.send_time >= std::min(silence_timeout_, kRequestLifetime)) {
+        now - peer.send_time >= std::min(silence_timeout_, kEvidenceLifetime)) {
       send_probe(server, peer, now);
     }
   } else if (peer.next_probe_time && now >= *peer.next_probe_time) {
@@ -243,7 +241,7 @@ void PeerMonitor::send_probe(NodeId server, Peer& peer, Duration now) {
 void PeerMonitor::add_past_lag(Peer& peer, Duration now) const {
   Duration excess = get_excess_wait(peer, now);
   if (const Duration limit = tolerance_ / 2; excess > limit) {
-    if (now >= peer.test_end && peer.probe_start > peer.long_delay_time + kLagMemory) {
+    if (now >= peer.test_end && peer.probe_start > peer.long_delay_time + kEvidenceLifetime) {
       excess = limit;
     }
     peer.long_delay_time = now;
@@ -275,7 +273,7 @@ void PeerMonitor::finish_probe(Peer& peer, Duration now) {
     peer.probe_interval = 2 * peer.probe_interval > max_interval ? 0ns : 2 * peer.probe_interval;
   }
   peer.next_probe_time.reset();
-  if (peer.probe_interval > 0ns && now - peer.request_time < kRequestLifetime) {
+  if (peer.probe_interval > 0ns && now - peer.request_time < kEvidenceLifetime) {
     // Fixed intervals can add up to the period of a peer's pauses, and then miss every one.
     const Duration jitter(loop_.get_random() % (peer.probe_interval / 2).count());
     peer.next_probe_time = peer.send_time + peer.probe_interval - jitter;
@@ -321,8 +319,8 @@ void PeerMonitor::report_changes(Duration now) {
   }
   // In a large fault every observer has many such peers, and the leader must not be flooded.
   const Duration interval =
-      has_change ? std::min(get_tick_interval() * (lagging_count / 4), kReportInterval)
-                 : kReportInterval;
+      has_change ? std::min(get_tick_interval() * (lagging_count / 4), kHealthReportInterval)
+                 : kHealthReportInterval;
   if ((lagging_count != 0 || has_reported_peers_) && now - report_time_ >= interval) {
     send_report();
   }
@@ -338,6 +336,9 @@ void PeerMonitor::send_report() {
       lag.set_server(std::to_underlying(server));
       lag.set_lag_ns(peer.reported_lag.count());
       lag.set_is_closed(peer.is_closed);
+      if (peer.silence_start && !peer.is_closed) {
+        lag.set_silence_ns(std::min(report_time_ - *peer.silence_start, peer.reported_lag).count());
+      }
     }
   }
   std::ranges::stable_sort(lags, std::greater(), &proto::PeerLag::lag_ns);

@@ -119,6 +119,9 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
       }
     }
   } else if (type == MessageType::kHealthPolicy) {
+    if (const auto poll = parse_protobuf<proto::HealthPolicy>(body); poll && poll->term() != 0) {
+      config_link_.observe_leader(sender, poll->term());
+    }
     config_link_.send_heartbeat();
   } else if (type == MessageType::kRegistrationReply) {
     if (const auto reply = parse_protobuf<proto::RegistrationReply>(body)) {

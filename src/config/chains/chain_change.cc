@@ -233,7 +233,7 @@ void evict_link_end(ChainTable& chains, VolumeState& volume, const ServerState& 
       std::ranges::count(chains.health.list_unlinked_servers(joining.id), source.id) != 0) {
     chains.get_actions().evict_server(faulty.id, "it cannot reach its chain neighbors");
   }
-  if (faulty.is_held_down) {
+  if (is_held_down(faulty)) {
     avoid_server(chains, volume, faulty.id);
   }
 }

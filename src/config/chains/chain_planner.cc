@@ -103,7 +103,7 @@ bool drop_faulty_members(const ChainTable& chains, const VolumeState& volume,
     }
   }
   for (const NodeId id : ServerList(survivors)) {
-    if (chains.get_server(id).is_slow &&
+    if (is_suspected(chains.get_server(id)) &&
         (has_two_other_copies(volume, survivors, id) || is_hung(chains, survivors, id))) {
       count_probe("config.slow_member_dropped");
       drop_unless_required(volume, survivors, id);
@@ -129,7 +129,7 @@ bool is_stalled_by_unreachable_member(const ChainTable& chains, const VolumeStat
                                       const ChainSurvey& survey) {
   return std::ranges::any_of(survey.unreachable, [&](NodeId server) {
     return std::ranges::count(volume.stall.suspects, server) != 0 ||
-           (chains.get_server(server).is_slow &&
+           (is_suspected(chains.get_server(server)) &&
             has_two_other_copies(volume, survey.survivors, server)) ||
            volume.stall.report_time - volume.stall.start_time >= chains.options.failure_timeout / 3;
   });
@@ -292,8 +292,8 @@ MemberState get_member_state(const ChainTable& chains, const VolumeState& volume
   if (is_disk_lost(server, member.disk_id())) {
     return MemberState::kLost;
   }
-  if (server.liveness != Liveness::kReachable) {
-    return server.liveness == Liveness::kUnknown ? MemberState::kUnknown
+  if (!is_reachable(server)) {
+    return is_unknown(server) ? MemberState::kUnknown
                                                  : MemberState::kUnreachable;
   }
   const Epoch epoch = volume.record.volume().epoch();

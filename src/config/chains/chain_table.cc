@@ -88,7 +88,7 @@ void ChainTable::publish_server(const ServerState& server) {
                            .is_lost = is_disk_lost(server, record.disk_id()),
                            .is_draining = record.mode() == proto::ServerRecord::DRAINING,
                            .is_in_maintenance = record.mode() == proto::ServerRecord::MAINTENANCE,
-                           .is_held_down = server.is_held_down || server.heartbeat.is_stopping()},
+                           .is_held_down = is_held_down(server) || server.heartbeat.is_stopping()},
                           get_time());
 }
 

@@ -95,7 +95,7 @@ bool StallReports::admit_evaluation(const VolumeState& volume, TimePoint now) {
                              [&](const proto::Member& member) {
                                const ServerState& server =
                                    chains_.get_server(NodeId{member.server()});
-                               return !is_commandable(server) || server.is_slow;
+                               return !is_commandable(server) || is_suspected(server);
                              }) ||
          evaluation_tokens_.try_consume(1, now);
 }

@@ -28,7 +28,7 @@ VolumeWrite update_member(const ChainTable& chains, const VolumeState& volume,
   bool is_full = member.is_full();
   if (is_disk_lost(server, member.disk_id())) {
     is_full = false;
-  } else if (server.liveness == Liveness::kReachable) {
+  } else if (is_reachable(server)) {
     const ReplicaState* replica = find_replica(volume, server.id);
     is_full = replica != nullptr && replica->is_full &&
               replica->prepared_epoch >= volume.record.volume().epoch();

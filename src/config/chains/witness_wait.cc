@@ -150,7 +150,7 @@ std::optional<Blocker> predict_missing_witness(const ChainTable& chains,
     const ReplicaState* replica = find_replica(volume, server.id);
     // Only a process that has been sealed can have prepared the epoch.
     if (!is_disk_gone(server, member.disk_id()) &&
-        (server.liveness == Liveness::kUnknown ||
+        (is_unknown(server) ||
          (is_commandable(server) && replica != nullptr && replica->sealed_epoch != 0))) {
       return std::nullopt;
     }

@@ -45,7 +45,7 @@ bool is_zone_healthy(const ServerTable& table) {
   for (const auto& [id, server] : table.servers) {
     if (is_active(server)) {
       ++active_count;
-      impaired_count += static_cast<std::size_t>(server.is_held_down || !is_commandable(server));
+      impaired_count += static_cast<std::size_t>(is_held_down(server) || !is_commandable(server));
     }
   }
   return !exceeds_fraction(impaired_count, kMaxImpairedFraction, active_count);
@@ -92,7 +92,7 @@ void AutomaticDrain::check_servers() {
   const bool is_healthy = is_zone_healthy(table_);
   for (auto& [id, server] : table_.servers) {
     const bool is_due = is_healthy && is_active(server) && is_commandable(server) &&
-                        server.is_held_down && server.penalty >= kReplacementPenalty;
+                        is_held_down(server) && server.penalty >= kReplacementPenalty;
     server.drain_blocker = is_due ? find_blocker(server) : "";
     if (is_due && server.drain_blocker.empty()) {
       count_probe("config.server_drained_automatically");
@@ -153,8 +153,8 @@ std::optional<Blocker> describe_drain_problem(const ServerState& server,
                                server.id, server.record.drain_reason(), replica_count),
                    fmt::format("catena server add {}", server.id)};
   }
-  if (!is_active(server) || !is_commandable(server) || !server.is_held_down ||
-      server.penalty < (server.is_slow ? kSlownessPenalty : kReportedPenalty)) {
+  if (!is_active(server) || !is_commandable(server) || !is_held_down(server) ||
+      server.penalty < (is_suspected(server) ? kVerdictPenalty : kReportedPenalty)) {
     return std::nullopt;
   }
   std::string reason =

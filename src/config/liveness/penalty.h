@@ -9,7 +9,9 @@
 
 namespace catena::config {
 
-inline constexpr double kSlownessPenalty = 4;  // And 1 for each second that the slowness lasts.
+// For a failure or a lag. Each second that the lag lasts adds 1.
+inline constexpr double kVerdictPenalty = 4;
+// It is also that of a hold-down of 1 s. A hold-down grows with the square of the penalty.
 inline constexpr double kEvictionPenalty = 8;
 inline constexpr double kReplacementPenalty = 48;
 
@@ -17,8 +19,9 @@ inline constexpr double kReplacementPenalty = 48;
 void penalize_server(ServerTable& table, ServerState& server, double amount, std::string reason);
 // For a server that was reachable. Failures alone never lead to a replacement.
 void penalize_failure(ServerState& server);
-// Holds down a server that returns from one of several recent failures.
-void hold_down_if_flapping(ServerTable& table, ServerState& server);
+// Returns whether `server`, which has just returned, is held down: since before its failure, or
+// because that is one of several recent ones.
+bool check_hold_down_on_return(const ServerTable& table, ServerState& server);
 // Call it before a heartbeat updates `heartbeat_time`. Applies if requests have waited for
 // `server`.
 void hold_down_after_silence(ServerTable& table, ServerState& server);

@@ -9,33 +9,31 @@
 
 #include "base/median.h"
 #include "base/probe.h"
+#include "config/liveness/health_machine.h"
 #include "config/liveness/penalty.h"
 
 namespace catena::config {
 namespace {
 
-// In failure timeouts.
-constexpr int kRegistrationTimeoutFactor = 3;
-constexpr int kMaxHeartbeatDelay = 4;
+constexpr int kMaxHeartbeatDelay = 4;  // In failure timeouts.
 // Saturated links lose packets, so the timeout grows with the delay that most heartbeats have.
 constexpr int kHeartbeatDelayFactor = 4;
-constexpr double kHeartbeatDelayDecay = 1 - (1.0 / 28);  // For each heartbeat.
 
 constexpr Duration kLinkFailureWindow = 10s;  // Affects the choice of servers for this long.
 
 // The peak at most doubles, so that one pause or partition does not lengthen the next verdict.
-void record_heartbeat_delay(ServerState& server, std::uint64_t delay_ns, Duration failure_timeout) {
+void record_heartbeat_delay(const ServerTable& table, ServerState& server, Duration delay) {
+  const Duration timeout = table.options.failure_timeout;
   Duration& peak = server.peak_heartbeat_delay;
-  const Duration limit =
-      std::clamp(2 * peak, failure_timeout / 16, kMaxHeartbeatDelay * failure_timeout);
-  peak = std::max(Duration(std::min<std::uint64_t>(delay_ns, limit.count())),
-                  from_seconds(to_seconds(peak) * kHeartbeatDelayDecay));
+  const double decay = get_decay(table.get_time() - server.heartbeat_time, kNoiseWindow);
+  peak = std::max(std::min(delay, std::clamp(2 * peak, timeout / 16, kMaxHeartbeatDelay * timeout)),
+                  from_seconds(to_seconds(peak) * decay));
 }
 
 Duration get_median_heartbeat_delay(const ServerTable& table) {
   std::vector<Duration> delays;
   for (const auto& [id, server] : table.servers) {
-    if (server.liveness == Liveness::kReachable) {
+    if (is_reachable(server)) {
       delays.push_back(server.peak_heartbeat_delay);
     }
   }
@@ -54,7 +52,8 @@ ServerHealth::ServerHealth(EventLoop& loop, Transport& transport, const Catalog&
   for (const auto& [id, entry] : catalog.get_servers()) {
     ServerState& server = table_.add_server(entry);
     if (entry.record.mode() != proto::ServerRecord::REMOVED) {
-      server.liveness = Liveness::kUnknown;
+      server.state = HealthState::kUnknown;
+      table_.poll_server(server);  // It would look for a new leader only with its next heartbeat.
     }
   }
 }
@@ -77,7 +76,7 @@ void ServerHealth::handle_mode_change(NodeId id) {
 void ServerHealth::discard_registration(NodeId id) {
   ServerState& server = table_.get_server(id);
   server.is_registered = false;
-  server.liveness = Liveness::kUnreachable;
+  change_state(table_, server, HealthEvent::kSilence);
 }
 
 void ServerHealth::check_servers(Duration delay) {
@@ -88,29 +87,11 @@ void ServerHealth::check_servers(Duration delay) {
                            (kHeartbeatDelayFactor * heartbeat_delay_);
   const TimePoint now = table_.get_time();
   const Duration elapsed = now - std::exchange(check_time_, now);
-  // The timeouts of one fault are a heartbeat interval apart. Without a common verdict, the first
-  // changes would choose members that are about to time out, and would have to be repeated.
-  const bool has_timeout = std::ranges::any_of(table_.servers, [&](const auto& entry) {
-    return entry.second.liveness == Liveness::kReachable && is_silent(entry.second, now);
-  });
-  const Duration advance = has_timeout ? table_.options.failure_timeout / 3 : 0ns;
   for (auto& [id, server] : table_.servers) {
     update_penalty(table_, server, elapsed);
-    const bool is_registration_overdue =
-        server.liveness == Liveness::kUnknown &&
-        now - server.liveness_time > kRegistrationTimeoutFactor * table_.failure_timeout;
-    if (is_silent(server, now + advance) || is_registration_overdue) {
-      set_liveness(server, Liveness::kUnreachable);
-    }
   }
+  outage_detector_.check_servers();
   slow_server_detector_.classify_servers();
-}
-
-bool ServerHealth::is_silent(const ServerState& server, TimePoint time) const {
-  // After an election a server first has to find the leader.
-  return time - server.heartbeat_time > table_.failure_timeout &&
-         time - table_.catalog.start_time >
-             table_.failure_timeout + table_.options.failure_timeout / 2;
 }
 
 void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
@@ -129,25 +110,27 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
     server.is_registered = false;
   }
   // The first delay after a failure measures that failure.
-  if (server.liveness == Liveness::kReachable) {
-    record_heartbeat_delay(server, heartbeat.response_delay_ns(), table_.options.failure_timeout);
+  if (is_reachable(server)) {
+    record_heartbeat_delay(table_, server, to_bounded_duration(heartbeat.response_delay_ns()));
   }
   slow_server_detector_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
+  server.observed_silence = 0ns;
+  server.poll_answer_time = std::min(server.poll_answer_time, table_.get_time());
   if (server.heartbeat.is_disk_hung()) {
     // Its replicas are out of reach, but not lost.
-    set_liveness(server, Liveness::kUnreachable);
+    mark_unreachable(server, "its disk hangs");
   } else if (!server.is_registered) {
     server.heartbeat_time = table_.get_time();
-    if (is_new_process && server.liveness == Liveness::kReachable) {
-      set_liveness(server, Liveness::kUnknown);
+    if (is_new_process) {
+      apply_event(table_, server, HealthEvent::kRestart);
     }
   } else if (table_.transport.connect(server.id, Lane::kBulk)) {
     // Commands need the bulk lane, which may outlast a partition as a half-open connection.
     hold_down_after_silence(table_, server);
     server.heartbeat_time = table_.get_time();
-    set_liveness(server, Liveness::kReachable);
+    apply_event(table_, server, HealthEvent::kContact);
   }
   if (has_new_flags) {
     table_.listener.handle_server_change(server);
@@ -159,10 +142,10 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
 void ServerHealth::handle_registered(NodeId id) {
   ServerState& server = table_.get_server(id);
   server.is_registered = true;
-  if (server.liveness == Liveness::kReachable || server.is_connection_closed) {
+  if (is_reachable(server) || server.is_connection_closed) {
     table_.listener.handle_server_change(server);
   } else {
-    set_liveness(server, Liveness::kReachable);
+    apply_event(table_, server, HealthEvent::kContact);
   }
 }
 
@@ -171,39 +154,20 @@ void ServerHealth::handle_connection_closed(NodeId id) {
   server.is_connection_closed = true;
   // After a long silence TCP has given up, which adds no evidence in a congested zone.
   if (table_.get_time() - server.heartbeat_time < 2 * table_.options.failure_timeout) {
-    set_liveness(server, Liveness::kUnreachable);
+    mark_unreachable(server, "connection closed");
   }
 }
 
-void ServerHealth::set_liveness(ServerState& server, Liveness liveness) {
-  const Liveness previous = std::exchange(server.liveness, liveness);
-  if (previous == liveness) {
-    return;
+void ServerHealth::mark_unreachable(ServerState& server, std::string_view cause) {
+  if (!is_unreachable(server)) {
+    spdlog::info("{} is unreachable: {}", server.id, cause);
+    apply_event(table_, server, HealthEvent::kSilence);
   }
-  server.liveness_time = table_.get_time();
-  if (previous == Liveness::kReachable) {
-    server.failure_time = table_.get_time();
-    penalize_failure(server);
-  }
-  if (liveness == Liveness::kUnreachable) {
-    const char* cause = server.heartbeat.is_disk_hung() ? "its disk hangs" : "timeout";
-    spdlog::info("{} is unreachable: {}", server.id,
-                 server.is_connection_closed ? "connection closed" : cause);
-    for (const auto& [peer, link] : std::exchange(server.link_failures, {})) {
-      table_.get_server(peer).link_failures.erase(server.id);
-    }
-  } else {
-    slow_server_detector_.forget_server(server);
-  }
-  if (liveness == Liveness::kReachable) {
-    hold_down_if_flapping(table_, server);
-  }
-  table_.listener.handle_server_change(server);
 }
 
 void ServerHealth::evict_server(NodeId id, std::string reason) {
   ServerState& server = table_.get_server(id);
-  if (!server.is_held_down) {
+  if (!is_held_down(server)) {
     count_probe("config.server_evicted");
     penalize_server(table_, server, kEvictionPenalty, std::move(reason));
   }

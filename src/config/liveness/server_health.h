@@ -3,6 +3,7 @@
 #include <span>
 
 #include "config/liveness/automatic_drain.h"
+#include "config/liveness/outage_detector.h"
 #include "config/liveness/server_table.h"
 #include "config/liveness/slow_server_detector.h"
 
@@ -32,6 +33,7 @@ class ServerHealth {
   void handle_connection_closed(NodeId id);
   // `observer` is any server or gateway.
   void handle_health_report(NodeId observer, proto::HealthReport report) {
+    outage_detector_.handle_report(report);
     slow_server_detector_.handle_report(observer, std::move(report));
   }
   // Takes effect once it has been repeated for the failure timeout and twice the noise delay.
@@ -40,7 +42,7 @@ class ServerHealth {
   // Penalizes a server that is reachable but keeps a chain from working.
   void evict_server(NodeId id, std::string reason);
   // Makes the server send a heartbeat at once.
-  void request_heartbeat(NodeId id) { slow_server_detector_.send_policy(id); }
+  void request_heartbeat(NodeId id) { table_.poll_server(table_.get_server(id)); }
 
   [[nodiscard]] const std::map<NodeId, ServerState>& get_servers() const { return table_.servers; }
   [[nodiscard]] const ServerState& get_server(NodeId id) const { return table_.get_server(id); }
@@ -48,7 +50,9 @@ class ServerHealth {
   [[nodiscard]] const ServerState* find_server(NodeId id) const;
   // Returns the configured one plus the leader's own delays.
   [[nodiscard]] Duration get_failure_timeout() const { return table_.failure_timeout; }
-  [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
+  [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const {
+    return outage_detector_.is_silent(server, time);
+  }
   // Returns how much longer than usual a reachable server may be silent, because much of the zone
   // has lagged recently (I9).
   [[nodiscard]] Duration get_noise_delay() const { return slow_server_detector_.get_noise_delay(); }
@@ -65,9 +69,10 @@ class ServerHealth {
   [[nodiscard]] std::size_t count_reported_links(const ServerState& server) const;
 
  private:
-  void set_liveness(ServerState& server, Liveness liveness);
+  void mark_unreachable(ServerState& server, std::string_view cause);
 
   ServerTable table_;
+  OutageDetector outage_detector_{table_};
   SlowServerDetector slow_server_detector_{table_};
   AutomaticDrain automatic_drain_;
   TimePoint check_time_ = table_.get_time();

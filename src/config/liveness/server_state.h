@@ -13,10 +13,14 @@ namespace catena::config {
 // A server counts as started twice while a replaced process of it returns this often.
 inline constexpr Duration kDuplicateProcessWindow = 10s;
 
-enum class Liveness : std::uint8_t {
+// See health_machine.h.
+enum class HealthState : std::uint8_t {
   kUnknown,  // The leader or the server's process is new, and the registration is not overdue.
-  kReachable,
-  kUnreachable,
+  kHealthy,
+  kHeldDown,     // It joins no chain.
+  kSlow,         // It also leaves each chain that has requests and two other copies.
+  kUnreachable,  // For the leader. It stays in the chains that work.
+  kFailed,       // For gateways or other servers too.
 };
 
 // Reports that two servers cannot reach each other although the leader hears both.
@@ -39,27 +43,32 @@ struct ServerState {
   TimePoint last_duplicate_time = kDistantPast;
   bool is_registered = false;  // With the incarnation of `heartbeat`.
   bool is_connection_closed = false;
+  // The first server of its rack, or itself in a zone of fewer than three racks.
+  NodeId domain = id;
 
-  Liveness liveness = Liveness::kUnreachable;
-  TimePoint liveness_time = kDistantPast;  // When `liveness` last changed.
+  HealthState state = HealthState::kUnreachable;
+  TimePoint liveness_time = kDistantPast;  // When it last became unknown, reachable or unreachable.
   TimePoint heartbeat_time = kDistantPast;
   TimePoint failure_time = kDistantPast;
   Duration peak_heartbeat_delay{0};  // To the leader and back. It decays.
   std::map<NodeId, LinkFailure> link_failures;
 
+  // See outage_detector.h.
+  Duration observed_silence{0};  // The longest reported one that began after `heartbeat_time`.
+  TimePoint poll_time = kDistantPast;  // Of the first poll after a heartbeat.
+  TimePoint last_poll_time = kDistantPast;
+  TimePoint poll_answer_time = kDistantPast;  // kNever while the poll is pending.
+
   // See slow_server_detector.h.
   Duration lag{0};
   TimePoint lag_start_time = kNever;
-  bool is_slow = false;    // It leaves each chain that has requests and two other copies.
-  bool is_tested = false;  // It is held down after it was slow.
+  bool is_tested = false;  // Its hold-down began because it was slow.
   double work_rate = 0;    // Of Heartbeat.work_count, per second.
   double usual_work_rate = 0;
   TimePoint load_explanation_time = kDistantPast;  // When its work last explained its lag.
-  TimePoint heartbeat_request_time = kDistantPast;
 
   // See penalty.h.
   double penalty = 0;
-  bool is_held_down = false;
   TimePoint hold_down_end = kDistantPast;
   std::string hold_down_reason;
   std::string_view drain_blocker;
@@ -82,20 +91,26 @@ inline bool is_disk_lost(const ServerState& server, std::uint64_t disk_id) {
 }
 
 // Returns whether the leader has yet to hear the current process of `server`.
-inline bool is_unknown(const ServerState& server) { return server.liveness == Liveness::kUnknown; }
-inline bool is_reachable(const ServerState& server) {
-  return server.liveness == Liveness::kReachable;
-}
+inline bool is_unknown(const ServerState& server) { return server.state == HealthState::kUnknown; }
 inline bool is_unreachable(const ServerState& server) {
-  return server.liveness == Liveness::kUnreachable;
+  return server.state == HealthState::kUnreachable || server.state == HealthState::kFailed;
+}
+inline bool is_reachable(const ServerState& server) {
+  return !is_unknown(server) && !is_unreachable(server);
 }
 // Returns whether observers other than the leader have confirmed a lag or a failure of `server`.
-inline bool is_suspected(const ServerState& server) { return server.is_slow; }
-inline bool is_held_down(const ServerState& server) { return server.is_held_down; }
+inline bool is_suspected(const ServerState& server) {
+  return server.state == HealthState::kSlow || server.state == HealthState::kFailed;
+}
+inline bool is_held_down(const ServerState& server) {
+  return server.state == HealthState::kHeldDown || server.state == HealthState::kSlow;
+}
+
+inline bool is_poll_pending(const ServerState& server) { return server.poll_answer_time == kNever; }
 
 // Returns whether the leader can send `server` commands and expect reports.
 inline bool is_commandable(const ServerState& server) {
-  return server.liveness == Liveness::kReachable && !is_disk_lost(server, server.record.disk_id());
+  return is_reachable(server) && !is_disk_lost(server, server.record.disk_id());
 }
 
 }  // namespace catena::config

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+#include <cmath>
 #include <map>
 #include <span>
 
@@ -10,6 +13,18 @@
 #include "io/transport.h"
 
 namespace catena::config {
+
+// Of the peaks of delays that the whole zone has had.
+inline constexpr Duration kNoiseWindow = 7s;
+
+inline double get_decay(Duration elapsed, Duration window) {
+  return std::exp(-to_seconds(elapsed) / to_seconds(window));
+}
+
+// For a duration that another node has reported.
+inline Duration to_bounded_duration(std::uint64_t nanoseconds) {
+  return Duration(std::min<std::uint64_t>(nanoseconds, Duration(24h).count()));
+}
 
 // Receives the verdicts of ServerHealth, inside the call that caused them.
 class HealthListener {
@@ -38,6 +53,9 @@ struct ServerTable {
   [[nodiscard]] ServerState& get_server(NodeId id) { return *index.at(id); }
   [[nodiscard]] const ServerState& get_server(NodeId id) const { return *index.at(id); }
 
+  // Makes `server` send this leader a heartbeat at once.
+  void poll_server(ServerState& server);
+
   EventLoop& loop;
   Transport& transport;
   const Catalog& catalog;
@@ -45,6 +63,10 @@ struct ServerTable {
   const ConfigOptions& options = catalog.options;
   // The configured one plus the leader's own delays.
   Duration failure_timeout = options.failure_timeout;
+  Duration tolerance{};  // The least lag that makes a server slow.
+  Duration noise{};      // The decaying peak of the lag that too many domains have for a verdict.
+  absl::btree_set<NodeId> suspected_servers;
+  bool is_policy_outdated = false;  // The gateways lack a change of those, or of the tolerance.
   std::map<NodeId, ServerState> servers;
   absl::flat_hash_map<NodeId, ServerState*> index;  // Of `servers`, for the lookups in a storm.
 };

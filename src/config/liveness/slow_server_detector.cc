@@ -8,16 +8,18 @@
 
 #include "base/median.h"
 #include "base/probe.h"
+#include "config/liveness/health_machine.h"
 #include "config/liveness/penalty.h"
+#include "health/report_timing.h"
 #include "recovery/types.h"
 #include "wire/codec.h"
 
 namespace catena::config {
 namespace {
 
-// The tolerance is a multiple of the usual longest latency, within these fractions of the failure
-// timeout.
-constexpr int kUsualLatencyFactor = 3;
+// A lag is unusual at this multiple of the usual longest latency, and of the noise.
+constexpr int kUnusualLagFactor = 3;
+// The tolerance stays within these fractions of the failure timeout.
 constexpr int kMinToleranceDivisor = 25;
 constexpr int kMaxToleranceDivisor = 2;
 constexpr int kUnmeasuredToleranceDivisor = 4;  // For a zone with too few requests to measure.
@@ -25,14 +27,9 @@ constexpr int kUnmeasuredToleranceDivisor = 4;  // For a zone with too few reque
 constexpr int kUnmeasuredVerdictDelay = 3;
 constexpr int kMaxThreshold = 8;
 
-constexpr int kNoiseFactor = 3;
-constexpr Duration kNoiseWindow = 7s;
 // At most this share of the domains, or two of that many, can have slow servers.
 constexpr std::size_t kSlowDomainDivisor = 8;
 
-constexpr Duration kLagLifetime = 1s;
-constexpr Duration kObserverLifetime = 3s;
-constexpr Duration kSurveyInterval = 250ms;
 // Bounds the share of the leader's time that classifying takes in a large fault.
 constexpr Duration kClassificationDelayPerObserver = 50us;
 
@@ -51,20 +48,10 @@ constexpr int kMaxWorkReportAge = 8;  // In tolerances, of the heartbeat that re
 // See check_saturation.
 constexpr Duration kMaxBriefSlowness = 4s;
 constexpr Duration kVerdictWindow = 5min;
-constexpr Duration kSaturationWindow = 1s;
 constexpr double kSaturationMedianFactor = 1.1;
 constexpr double kSaturationUsualFactor = 0.9;
 
-constexpr std::size_t kTesterCount = 3;
 constexpr std::size_t kTesterStride = 7919;  // Spreads the tests of one rack over the zone.
-
-double get_decay(Duration elapsed, Duration window) {
-  return std::exp(-to_seconds(elapsed) / to_seconds(window));
-}
-
-Duration to_duration(std::uint64_t nanoseconds) {
-  return Duration(std::min<std::uint64_t>(nanoseconds, Duration(24h).count()));
-}
 
 void describe_server(const ServerState& server, proto::Member& member) {
   member.set_server(server.record.id());
@@ -88,10 +75,9 @@ void SlowServerDetector::Evidence::add_report(const LagReport& report) {
 }
 
 SlowServerDetector::SlowServerDetector(ServerTable& table)
-    : table_(table),
-      tolerance_(table.options.failure_timeout / kUnmeasuredToleranceDivisor),
-      noise_time_(table.get_time()),
-      classification_timer_(table.loop) {}
+    : table_(table), noise_time_(table.get_time()), classification_timer_(table.loop) {
+  table.tolerance = table.options.failure_timeout / kUnmeasuredToleranceDivisor;
+}
 
 void SlowServerDetector::handle_report(NodeId observer, proto::HealthReport report) {
   const TimePoint now = table_.get_time();
@@ -104,7 +90,7 @@ void SlowServerDetector::handle_report(NodeId observer, proto::HealthReport repo
   // A gateway learns of a verdict at once, and of everything else from this answer.
   if (TimePoint& answer_time = answer_times_[observer];
       get_role(observer) == Role::kGateway && now >= answer_time) {
-    answer_time = now + (kObserverLifetime / 6);
+    answer_time = now + (kHealthPolicyLifetime / 6);
     send_policy(observer);
   }
 }
@@ -116,34 +102,23 @@ void SlowServerDetector::record_work(ServerState& server, const proto::Heartbeat
       heartbeat.work_count() < previous.work_count()) {
     return;
   }
-  const Duration elapsed = to_duration(heartbeat.clock_ns() - previous.clock_ns());
+  const Duration elapsed = to_bounded_duration(heartbeat.clock_ns() - previous.clock_ns());
   const double rate =
       static_cast<double>(heartbeat.work_count() - previous.work_count()) / to_seconds(elapsed);
   server.work_rate = std::lerp(rate, server.work_rate, get_decay(elapsed, kWorkRateWindow));
   // Neither a load that makes the server lag nor the idleness of a hold-down becomes the usual.
   if (table_.get_time() - server.load_explanation_time > kLoadExplanationWindow &&
-      !server.is_held_down) {
+      !is_held_down(server)) {
     server.usual_work_rate =
         std::lerp(rate, server.usual_work_rate, get_decay(elapsed, kUsualWorkRateWindow));
   }
-}
-
-void SlowServerDetector::forget_server(ServerState& server) {
-  if (!server.is_slow) {
-    return;
-  }
-  for (auto& [observer, observation] : observations_) {
-    erase_elements(*observation.report.mutable_peers(),
-                   [&](const proto::PeerLag& peer) { return NodeId{peer.server()} == server.id; });
-  }
-  set_slow(server, false);
 }
 
 void SlowServerDetector::classify_servers() {
   const TimePoint now = table_.get_time();
   classification_timer_.cancel();
   next_classification_time_ = now + (kClassificationDelayPerObserver * observations_.size());
-  const bool is_survey_due = now - survey_time_ >= kSurveyInterval;
+  const bool is_survey_due = now - survey_time_ >= kHealthReportInterval;
   if (is_survey_due) {
     survey_time_ = now;
     update_domains();
@@ -153,22 +128,22 @@ void SlowServerDetector::classify_servers() {
   const EvidenceMap evidence_map = collect_evidence(uncorrected_evidence);
   update_domain_lags(evidence_map, now - noise_time_);
   update_noise(uncorrected_evidence);
-  const bool may_name_unreachable_servers = !evidence_map.empty() && is_outage_small();
   for (auto& [id, server] : table_.servers) {
     const auto entry = evidence_map.find(id);
     const Evidence evidence = entry == evidence_map.end() ? Evidence() : entry->second;
     server.lag = evidence.second.lag;
     if (is_commandable(server)) {
       classify_reachable_server(server, evidence);
-    } else if (server.liveness == Liveness::kUnreachable && may_name_unreachable_servers &&
-               (evidence.is_closed || evidence.first.lag >= tolerance_)) {
-      set_slow(server, true);  // The leader itself is the second observer.
+    } else if (is_reachable(server)) {
+      end_slowness(server);  // Its disk is lost.
+    } else if (evidence.is_closed || evidence.first.lag >= table_.tolerance) {
+      apply_event(table_, server, HealthEvent::kLag);  // The leader itself is the second observer.
     }
   }
-  if (is_survey_due || has_new_verdict_) {
+  if (is_survey_due || table_.is_policy_outdated) {
     assign_testers();
   }
-  if (std::exchange(has_new_verdict_, false)) {
+  if (std::exchange(table_.is_policy_outdated, false)) {
     for (const auto& [observer, observation] : observations_) {
       if (get_role(observer) == Role::kGateway) {
         send_policy(observer);
@@ -180,70 +155,69 @@ void SlowServerDetector::classify_servers() {
 proto::HealthPolicy SlowServerDetector::make_policy(NodeId observer) const {
   const auto order = test_orders_.find(observer);
   proto::HealthPolicy policy = order == test_orders_.end() ? proto::HealthPolicy() : order->second;
-  policy.set_tolerance_ns(tolerance_.count());
+  policy.set_tolerance_ns(table_.tolerance.count());
   if (get_role(observer) == Role::kGateway) {
-    for (const NodeId server : slow_servers_) {
+    for (const NodeId server : table_.suspected_servers) {
       policy.add_slow_servers(std::to_underlying(server));
     }
   }
   return policy;
 }
 
-// A server answers it with a heartbeat, whose reply has the same policy.
-void SlowServerDetector::send_policy(NodeId observer) {
-  send_protobuf(table_.transport, observer,
-                get_role(observer) == Role::kGateway ? Lane::kBulk : Lane::kControl,
-                MessageType::kHealthPolicy, make_policy(observer));
+void SlowServerDetector::send_policy(NodeId gateway) {
+  send_protobuf(table_.transport, gateway, Lane::kBulk, MessageType::kHealthPolicy,
+                make_policy(gateway));
 }
 
 void SlowServerDetector::update_domains() {
   std::map<std::string_view, NodeId> racks;
   std::vector<double> work_rates;
-  domains_.clear();
-  for (const auto& [id, server] : table_.servers) {
+  for (auto& [id, server] : table_.servers) {
     if (server.record.disk_id() != 0 && server.record.mode() != proto::ServerRecord::REMOVED) {
-      domains_[id] = racks.try_emplace(server.record.rack(), id).first->second;
+      server.domain = racks.try_emplace(server.record.rack(), id).first->second;
       work_rates.push_back(server.usual_work_rate);
     }
   }
+  domain_count_ = racks.size() < kCopyCount ? work_rates.size() : racks.size();
   median_work_rate_ = find_median(std::move(work_rates));
-  domain_count_ = racks.size() < kCopyCount ? domains_.size() : racks.size();
   max_slow_domain_count_ = domain_count_ < kSlowDomainDivisor
                                ? 1
                                : std::max<std::size_t>(domain_count_ / kSlowDomainDivisor, 2);
   if (racks.size() < kCopyCount) {
-    domains_.clear();
+    for (auto& [id, server] : table_.servers) {
+      server.domain = id;
+    }
   }
 }
 
 NodeId SlowServerDetector::get_domain(NodeId node) const {
-  const auto entry = domains_.find(node);
-  return entry == domains_.end() ? strip_shard(node) : entry->second;
+  const auto entry = table_.index.find(node);
+  return entry == table_.index.end() ? strip_shard(node) : entry->second->domain;
 }
 
 void SlowServerDetector::update_tolerance() {
   absl::erase_if(observations_, [this](const auto& entry) {
-    return table_.get_time() - entry.second.time > kObserverLifetime;
+    return table_.get_time() - entry.second.time > kHealthPolicyLifetime;
   });
   std::vector<Duration> latencies;
   for (const auto& [observer, observation] : observations_) {
     if (observation.report.usual_latency_ns() != 0) {
-      latencies.push_back(to_duration(observation.report.usual_latency_ns()));
+      latencies.push_back(to_bounded_duration(observation.report.usual_latency_ns()));
     }
   }
   const Duration timeout = table_.options.failure_timeout;
   is_tolerance_measured_ = !latencies.empty();
-  const Duration measured_tolerance = kUsualLatencyFactor * find_median(std::move(latencies));
+  const Duration measured_tolerance = kUnusualLagFactor * find_median(std::move(latencies));
   is_tolerance_capped_ = measured_tolerance > timeout / kMaxToleranceDivisor;
   const Duration tolerance = is_tolerance_measured_
                                  ? std::clamp(measured_tolerance, timeout / kMinToleranceDivisor,
                                               timeout / kMaxToleranceDivisor)
                                  : timeout / kUnmeasuredToleranceDivisor;
-  const Duration previous = std::exchange(tolerance_, tolerance);
+  const Duration previous = std::exchange(table_.tolerance, tolerance);
   if (tolerance > 2 * previous || previous > 2 * tolerance) {
     spdlog::info("a server is slow from lag={:.0f}ms", 1000 * to_seconds(tolerance));
-    noise_ = std::min(noise_, tolerance);  // Observers limit a lag to a multiple of the tolerance.
-    has_new_verdict_ = true;
+    table_.noise = std::min(table_.noise, tolerance);  // Observers limit a lag to a multiple of the tolerance.
+    table_.is_policy_outdated = true;
   }
 }
 
@@ -253,21 +227,27 @@ SlowServerDetector::EvidenceMap SlowServerDetector::collect_evidence(
   EvidenceMap evidence;
   for (const auto& [observer, observation] : observations_) {
     const auto server = table_.servers.find(observer);
-    if (table_.get_time() - observation.time > kLagLifetime ||
+    if (table_.get_time() - observation.time > kEvidenceLifetime ||
         (server != table_.servers.end() &&
-         (server->second.is_slow || !is_commandable(server->second)))) {
+         (is_suspected(server->second) || !is_commandable(server->second)))) {
       continue;
     }
     const auto own = observer_evidence.find(observer);
     const Duration own_lag = own == observer_evidence.end() ? 0ns : own->second.second.lag;
     // An observer learns of a lower tolerance only later, and its lags then shrink with it.
     const Duration excess_tolerance =
-        std::max(to_duration(observation.report.tolerance_ns()) - tolerance_, 0ns);
+        std::max(to_bounded_duration(observation.report.tolerance_ns()) - table_.tolerance, 0ns);
     for (const proto::PeerLag& peer : observation.report.peers()) {
+      // A report from before a server's return is about its outage.
+      if (const auto subject = table_.index.find(NodeId{peer.server()});
+          subject != table_.index.end() && is_reachable(*subject->second) &&
+          observation.time < subject->second->liveness_time) {
+        continue;
+      }
       Evidence& entry = evidence[NodeId{peer.server()}];
       entry.is_closed |= peer.is_closed();
       entry.add_report({observer, get_domain(observer),
-                        to_duration(peer.lag_ns()) - own_lag - excess_tolerance});
+                        to_bounded_duration(peer.lag_ns()) - own_lag - excess_tolerance});
     }
   }
   return evidence;
@@ -283,7 +263,7 @@ void SlowServerDetector::update_noise(const EvidenceMap& evidence) {
     }
   }
   const TimePoint now = table_.get_time();
-  noise_ = from_seconds(to_seconds(noise_) *
+  table_.noise = from_seconds(to_seconds(table_.noise) *
                         get_decay(now - std::exchange(noise_time_, now), kNoiseWindow));
   if (domain_lags.size() > max_slow_domain_count_) {
     std::vector<Duration> lags;
@@ -291,23 +271,23 @@ void SlowServerDetector::update_noise(const EvidenceMap& evidence) {
       lags.push_back(lag);
     }
     std::ranges::sort(lags, std::greater());
-    noise_ = std::clamp(lags[max_slow_domain_count_], noise_,
-                        std::max(noise_, kMaxThreshold * table_.failure_timeout / kNoiseFactor));
+    table_.noise = std::clamp(lags[max_slow_domain_count_], table_.noise,
+                        std::max(table_.noise, kMaxThreshold * table_.failure_timeout / kUnusualLagFactor));
   }
 }
 
 Duration SlowServerDetector::get_threshold() const {
-  return std::max(tolerance_, kNoiseFactor * noise_);
+  return std::max(table_.tolerance, kUnusualLagFactor * table_.noise);
 }
 
 void SlowServerDetector::update_domain_lags(const EvidenceMap& evidence, Duration elapsed) {
   const double decay = get_decay(elapsed, kNoiseWindow);
   for (auto& [domain, lag] : domain_lags_) {
-    lag = std::min(from_seconds(to_seconds(lag) * decay), tolerance_);
+    lag = std::min(from_seconds(to_seconds(lag) * decay), table_.tolerance);
   }
   for (const auto& [id, entry] : evidence) {
     Duration& lag = domain_lags_[get_domain(id)];
-    lag = std::clamp(entry.first.lag, lag, tolerance_);
+    lag = std::clamp(entry.first.lag, lag, table_.tolerance);
   }
 }
 
@@ -315,22 +295,10 @@ void SlowServerDetector::update_domain_lags(const EvidenceMap& evidence, Duratio
 Duration SlowServerDetector::get_common_lag(NodeId suspect) const {
   std::vector<Duration> lags;
   for (const auto& [domain, lag] : domain_lags_) {
-    lags.push_back(domain == get_domain(suspect) ? tolerance_ : lag);
+    lags.push_back(domain == get_domain(suspect) ? table_.tolerance : lag);
   }
   lags.resize(std::max(lags.size(), domain_count_));
   return find_median(std::move(lags));
-}
-
-// In a larger one, stall reports order the changes by their urgency.
-bool SlowServerDetector::is_outage_small() const {
-  absl::btree_set<NodeId> domains;
-  for (const auto& [id, server] : table_.servers) {
-    if (server.liveness == Liveness::kUnreachable &&
-        table_.get_time() - server.liveness_time < kObserverLifetime) {
-      domains.insert(get_domain(id));
-    }
-  }
-  return domains.size() <= max_slow_domain_count_;
 }
 
 void SlowServerDetector::classify_reachable_server(ServerState& server, const Evidence& evidence) {
@@ -340,16 +308,16 @@ void SlowServerDetector::classify_reachable_server(ServerState& server, const Ev
     server.lag_start_time = kNever;
   }
   if (server.lag < threshold / 2) {
-    set_slow(server, false);
+    end_slowness(server);
     return;
   }
   // A tested server is probed far more than others, so a lower threshold would keep it out.
-  if (server.is_slow || is_explained_by_load(server) || server.lag < threshold) {
+  if (is_suspected(server) || is_explained_by_load(server) || server.lag < threshold) {
     return;
   }
   // Unless the lag is clearly unusual, only time shows whether the rest of the zone lags too.
   server.lag_start_time = std::min(server.lag_start_time, now);
-  const bool is_marginal = server.lag < tolerance_ + get_common_lag(server.id);
+  const bool is_marginal = server.lag < table_.tolerance + get_common_lag(server.id);
   if ((!is_tolerance_measured_ || is_tolerance_capped_ || is_marginal) &&
       now - server.lag_start_time < kUnmeasuredVerdictDelay * table_.failure_timeout) {
     return;
@@ -357,21 +325,21 @@ void SlowServerDetector::classify_reachable_server(ServerState& server, const Ev
   count_probe("config.slow_server_found");
   server.is_tested = true;
   verdicts_[server.id] = {.time = now};
-  penalize_server(table_, server, kSlownessPenalty,
+  penalize_server(table_, server, kVerdictPenalty,
                   fmt::format("its answers to {} and {} were {:.0f} ms later than those of other "
                               "servers, and {:.0f} ms are tolerated",
                               evidence.first.observer, evidence.second.observer,
                               1000 * to_seconds(server.lag), 1000 * to_seconds(threshold)));
-  set_slow(server, true);
+  apply_event(table_, server, HealthEvent::kLag);
 }
 
 // Large writes can fill the links between servers with too few requests to measure a tolerance.
 // The server then answers the gateways in time, and completes as much work as the others.
 bool SlowServerDetector::has_replication_backlog(const ServerState& server,
                                                  const Evidence& evidence) const {
-  return !is_tolerance_measured_ && evidence.gateway_lag < tolerance_ / 2 &&
+  return !is_tolerance_measured_ && evidence.gateway_lag < table_.tolerance / 2 &&
          server.work_rate >= median_work_rate_ &&
-         server.work_rate * to_seconds(tolerance_) >= kMinQueuedWork;
+         server.work_rate * to_seconds(table_.tolerance) >= kMinQueuedWork;
 }
 
 // Returns whether `server` lags only under load, and still completes its usual work and more than
@@ -384,22 +352,21 @@ bool SlowServerDetector::check_saturation(const ServerState& server) {
                                   kSaturationUsualFactor * server.usual_work_rate)) {
     verdict.saturation_time = server.heartbeat_time;
   }
-  return now - verdict.saturation_time < kSaturationWindow;
+  return now - verdict.saturation_time < kEvidenceLifetime;
 }
 
 // Taking a busy server out of its chains would only move its load to the next.
 bool SlowServerDetector::is_explained_by_load(ServerState& server) {
   const TimePoint now = table_.get_time();
-  if (now - std::max(server.heartbeat_time, server.heartbeat_request_time) > tolerance_ / 4) {
-    server.heartbeat_request_time = now;
-    send_policy(server.id);
+  if (now - std::max(server.heartbeat_time, server.last_poll_time) > table_.tolerance / 4) {
+    table_.poll_server(server);
   }
   const bool is_hot = server.work_rate > kHotServerFactor * median_work_rate_ &&
-                      server.work_rate * to_seconds(tolerance_) >= kMinHotServerWork;
+                      server.work_rate * to_seconds(table_.tolerance) >= kMinHotServerWork;
   const bool has_excess_work =
       server.work_rate > kExcessWorkFactor * std::max(server.usual_work_rate, median_work_rate_) &&
-      server.work_rate * to_seconds(std::max(server.lag, tolerance_)) >= kMinQueuedWork;
-  const bool is_explained = now - server.heartbeat_time < kMaxWorkReportAge * tolerance_ &&
+      server.work_rate * to_seconds(std::max(server.lag, table_.tolerance)) >= kMinQueuedWork;
+  const bool is_explained = now - server.heartbeat_time < kMaxWorkReportAge * table_.tolerance &&
                             (check_saturation(server) || is_hot || has_excess_work);
   if (is_explained) {
     count_probe("config.lag_explained_by_load");
@@ -408,19 +375,12 @@ bool SlowServerDetector::is_explained_by_load(ServerState& server) {
   return is_explained;
 }
 
-void SlowServerDetector::set_slow(ServerState& server, bool is_slow) {
-  if (std::exchange(server.is_slow, is_slow) == is_slow) {
-    return;
-  }
-  has_new_verdict_ = true;
-  if (!is_slow) {
-    std::erase(slow_servers_, server.id);
+void SlowServerDetector::end_slowness(ServerState& server) {
+  if (server.state == HealthState::kSlow) {
     Verdict& verdict = verdicts_[server.id];
     verdict.was_brief = table_.get_time() - verdict.time < kMaxBriefSlowness;
-    return;
+    apply_event(table_, server, HealthEvent::kLagEnd);
   }
-  slow_servers_.push_back(server.id);
-  table_.listener.handle_server_change(server);
 }
 
 // A server that has left its chains gets no requests, so others test it until it may return.
@@ -429,14 +389,14 @@ void SlowServerDetector::assign_testers() {
   std::vector<const ServerState*> candidates;
   std::vector<const ServerState*> tested_servers;
   for (const auto& [id, server] : table_.servers) {
-    if (is_commandable(server) && (server.is_tested || !server.is_held_down)) {
+    if (is_commandable(server) && (server.is_tested || !is_held_down(server))) {
       (server.is_tested ? tested_servers : candidates).push_back(&server);
     }
   }
   for (const ServerState* tested : tested_servers) {
     std::vector<const ServerState*> testers;
     ServerList domains{get_domain(tested->id)};
-    for (std::size_t step = 0; step < candidates.size() && testers.size() < kTesterCount; ++step) {
+    for (std::size_t step = 0; step < candidates.size() && testers.size() < kCopyCount; ++step) {
       const ServerState* candidate =
           candidates[((get_number(tested->id) * kTesterStride) + step) % candidates.size()];
       if (std::ranges::count(domains, get_domain(candidate->id)) == 0) {

@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <vector>
-
 #include "config/liveness/server_table.h"
 #include "wire/health.pb.h"
 
@@ -19,15 +17,12 @@ class SlowServerDetector {
   void handle_report(NodeId observer, proto::HealthReport report);
   // Call it before `heartbeat` replaces that of `server`.
   void record_work(ServerState& server, const proto::Heartbeat& heartbeat) const;
-  // Discards the evidence against a server whose outage has ended.
-  void forget_server(ServerState& server);
   // Call it periodically; reports cause further calls.
   void classify_servers();
-  void send_policy(NodeId observer);
 
   [[nodiscard]] proto::HealthPolicy make_policy(NodeId observer) const;
   // Returns how much the zone's recent lag adds to every verdict on a reachable server.
-  [[nodiscard]] Duration get_noise_delay() const { return get_threshold() - tolerance_; }
+  [[nodiscard]] Duration get_noise_delay() const { return get_threshold() - table_.tolerance; }
 
  private:
   struct Observation {
@@ -56,6 +51,7 @@ class SlowServerDetector {
     TimePoint saturation_time = kDistantPast;
   };
 
+  void send_policy(NodeId gateway);
   void update_domains();
   [[nodiscard]] NodeId get_domain(NodeId node) const;
   void update_tolerance();
@@ -64,36 +60,29 @@ class SlowServerDetector {
   [[nodiscard]] Duration get_threshold() const;
   void update_domain_lags(const EvidenceMap& evidence, Duration elapsed);
   [[nodiscard]] Duration get_common_lag(NodeId suspect) const;
-  [[nodiscard]] bool is_outage_small() const;
   void classify_reachable_server(ServerState& server, const Evidence& evidence);
   [[nodiscard]] bool has_replication_backlog(const ServerState& server,
                                              const Evidence& evidence) const;
   bool check_saturation(const ServerState& server);
   bool is_explained_by_load(ServerState& server);
-  void set_slow(ServerState& server, bool is_slow);
+  void end_slowness(ServerState& server);
   void assign_testers();
 
   ServerTable& table_;
   absl::btree_map<NodeId, Observation> observations_;
   absl::btree_map<NodeId, TimePoint> answer_times_;  // No report is answered earlier.
-  // Maps each server to the first of its rack, or to itself in a zone of fewer than three racks.
-  absl::btree_map<NodeId, NodeId> domains_;
   std::size_t domain_count_ = 0;
   std::size_t max_slow_domain_count_ = 1;
   double median_work_rate_ = 0;
   TimePoint survey_time_ = kDistantPast;
 
-  Duration tolerance_;
   bool is_tolerance_measured_ = false;
   bool is_tolerance_capped_ = false;  // Usual delays may then add up to it.
-  Duration noise_{};  // The decaying peak of the lag that too many domains have for a verdict.
   TimePoint noise_time_;
   // The decaying peak of the lag that any one observer has reported, up to the tolerance.
   absl::btree_map<NodeId, Duration> domain_lags_;
 
   absl::btree_map<NodeId, Verdict> verdicts_;
-  std::vector<NodeId> slow_servers_;
-  bool has_new_verdict_ = false;
   absl::btree_map<NodeId, proto::HealthPolicy> test_orders_;  // By the server that probes.
   TimePoint next_classification_time_ = kDistantPast;
   Timer classification_timer_;

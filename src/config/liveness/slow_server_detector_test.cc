@@ -1,5 +1,6 @@
 #include "config/liveness/slow_server_detector.h"
 
+#include "config/liveness/health_machine.h"
 #include "config/testing/leader_fixture.h"
 
 namespace catena::config {
@@ -37,7 +38,7 @@ class FirstVerdictTest : public LeaderFixture, public HealthListener {
         detector_.record_work(server, heartbeat);
         server.heartbeat = heartbeat;
         server.heartbeat_time = table_.get_time();
-        server.liveness = Liveness::kReachable;
+        change_state(table_, server, HealthEvent::kContact);
       }
       proto::HealthReport report;
       report.set_usual_latency_ns(usual_latency_.count());
@@ -69,26 +70,26 @@ TEST_F(FirstVerdictTest, LagThatIsCloseToTheUsualLatencyMustLast) {
   usual_latency_ = 600ms;
   run_zone(10s, 0ms, kMedianWork);
   run_zone(2s, 700ms, kMedianWork);
-  EXPECT_FALSE(busy_server_.is_slow);
+  EXPECT_FALSE(is_suspected(busy_server_));
   run_zone(2s, 700ms, kMedianWork);
-  EXPECT_TRUE(busy_server_.is_slow);
+  EXPECT_TRUE(is_suspected(busy_server_));
 }
 
 TEST_F(FirstVerdictTest, LagThatIsCloseToThatOfOtherServersMustLast) {
   other_lag_ = 30ms;
   run_zone(10s, 0ms, kMedianWork);
   run_zone(2s, 50ms, kMedianWork);
-  EXPECT_FALSE(busy_server_.is_slow);
+  EXPECT_FALSE(is_suspected(busy_server_));
   run_zone(kInterval, 80ms, kMedianWork);
-  EXPECT_TRUE(busy_server_.is_slow);
+  EXPECT_TRUE(is_suspected(busy_server_));
 }
 
 TEST_F(FirstVerdictTest, LagWithinTheObserversEarlierToleranceIsNoEvidence) {
   observer_tolerance_ = 250ms;
   run_zone(10s, 100ms, kMedianWork);
-  EXPECT_FALSE(busy_server_.is_slow);
+  EXPECT_FALSE(is_suspected(busy_server_));
   run_zone(kInterval, 300ms, kMedianWork);
-  EXPECT_TRUE(busy_server_.is_slow);
+  EXPECT_TRUE(is_suspected(busy_server_));
 }
 
 TEST_F(FirstVerdictTest, LagBetweenServersUnderBulkLoadCountsOnlyIfLessWorkIsCompleted) {
@@ -96,16 +97,16 @@ TEST_F(FirstVerdictTest, LagBetweenServersUnderBulkLoadCountsOnlyIfLessWorkIsCom
   observer_role_ = Role::kStorage;
   run_zone(10s, 0ms, kBusyWork);
   run_zone(10s, 800ms, kBusyWork);
-  EXPECT_FALSE(busy_server_.is_slow);
+  EXPECT_FALSE(is_suspected(busy_server_));
   run_zone(4s, 800ms, kMedianWork / 2);
-  EXPECT_TRUE(busy_server_.is_slow);
+  EXPECT_TRUE(is_suspected(busy_server_));
 }
 
 TEST_F(FirstVerdictTest, LagThatGatewaysSeeUnderBulkLoadCounts) {
   usual_latency_ = 0ms;
   run_zone(10s, 0ms, kBusyWork);
   run_zone(4s, 800ms, kBusyWork);
-  EXPECT_TRUE(busy_server_.is_slow);
+  EXPECT_TRUE(is_suspected(busy_server_));
 }
 
 // An open bug: the usual work follows the load, which then explains no lag.
@@ -114,7 +115,7 @@ TEST_F(FirstVerdictTest, ExpectedFailureSlowlyRisingLoadCausesAVerdict) {
     run_zone(1s, 0ms, work);
   }
   run_zone(1s, 100ms, 4 * kMedianWork);
-  EXPECT_TRUE(busy_server_.is_slow);
+  EXPECT_TRUE(is_suspected(busy_server_));
 }
 
 // The busiest server has just had a brief verdict.
@@ -123,20 +124,20 @@ class RepeatedVerdictTest : public FirstVerdictTest {
   RepeatedVerdictTest() {
     run_zone(10s, 0ms, kBusyWork);
     run_zone(1s, 100ms, kBusyWork);
-    EXPECT_TRUE(busy_server_.is_slow);
+    EXPECT_TRUE(is_suspected(busy_server_));
     run_zone(1s, 0ms, kBusyWork);
-    EXPECT_FALSE(busy_server_.is_slow);
+    EXPECT_FALSE(is_suspected(busy_server_));
   }
 };
 
 TEST_F(RepeatedVerdictTest, ServerThatLagsAgainAtItsUsualWorkStays) {
   run_zone(10s, 100ms, kBusyWork);
-  EXPECT_FALSE(busy_server_.is_slow);
+  EXPECT_FALSE(is_suspected(busy_server_));
 }
 
 TEST_F(RepeatedVerdictTest, ServerThatLagsAgainAndCompletesLessWorkIsSlow) {
   run_zone(2s, 100ms, kBusyWork * 3 / 4);
-  EXPECT_TRUE(busy_server_.is_slow);
+  EXPECT_TRUE(is_suspected(busy_server_));
 }
 
 }  // namespace

@@ -128,7 +128,7 @@ std::optional<AdminResult> Rebuild::collect_reports() {
 
 void Rebuild::request_activations() {
   for (const auto& [id, server] : health_.get_servers()) {
-    if (server.liveness == Liveness::kReachable && !reported_servers_.contains(id)) {
+    if (is_reachable(server) && !reported_servers_.contains(id)) {
       send_activation_request(transport_, server);
     }
   }

@@ -38,13 +38,13 @@ std::string_view get_server_state(const ServerState& server) {
   if (server.heartbeat.is_disk_failed()) {
     return "disk_failed";
   }
-  if (server.liveness != Liveness::kReachable) {
+  if (!is_reachable(server)) {
     return "unreachable";
   }
   if (server.heartbeat.is_stopping()) {
     return "stopping";
   }
-  return server.is_held_down ? "held_down" : "up";
+  return is_held_down(server) ? "held_down" : "up";
 }
 
 // A server that is down confirms no deletion, which must not keep its drain from ending.
@@ -338,7 +338,7 @@ admin::ServerInfo describe_server(const ZoneView& zone, const proto::ServerRecor
   info.set_clock_ns(heartbeat.clock_ns());
   info.set_repaired_block_count(heartbeat.repaired_block_count());
   info.set_inactive_chain_count(zone.chains.get_inventory(server.id).inactive_chain_count);
-  if (server.liveness != Liveness::kReachable) {
+  if (!is_reachable(server)) {
     info.set_unreachable_seconds(to_seconds(zone.get_time() - server.liveness_time));
   }
   return info;

@@ -78,7 +78,7 @@ std::optional<Blocker> explain_damage(const ZoneView& zone, const VolumeState& v
     return std::nullopt;
   }
   if (!damage.unavailable_blocks.empty() &&
-      zone.get_server(damage.unasked_server).liveness == Liveness::kReachable) {
+      is_reachable(zone.get_server(damage.unasked_server))) {
     return Blocker{fmt::format(
         "blocks are damaged on every readable copy ({}); their reads wait for the former copy on "
         "{}, whose disk fails reads, so check that disk and restart the server; replacing the "

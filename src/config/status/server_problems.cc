@@ -101,7 +101,7 @@ std::string_view get_replica_condition(const ServerState& server, std::uint64_t 
   if (has_other_disk(server, disk_id)) {
     return "disk_blank";
   }
-  return server.liveness == Liveness::kReachable ? "ok" : "unreachable";
+  return is_reachable(server) ? "ok" : "unreachable";
 }
 
 std::vector<Problem> list_server_problems(const ZoneView& zone) {
@@ -121,7 +121,7 @@ std::vector<Problem> list_server_problems(const ZoneView& zone) {
     } else if (condition == "unreachable" && server.heartbeat.is_disk_hung() &&
                !server.is_connection_closed) {
       hung.push_back(id);
-    } else if (condition == "unreachable" && server.liveness == Liveness::kUnreachable) {
+    } else if (condition == "unreachable" && is_unreachable(server)) {
       (record.mode() == proto::ServerRecord::MAINTENANCE ? in_maintenance : unreachable)
           .push_back(id);
     } else if (condition == "ok" &&

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "config/liveness/server_table.h"
+#include "wire/health.pb.h"
+
+namespace catena::config {
+
+// Decides which servers have fallen silent, all of one fault in one verdict.
+//
+// Heartbeats alone take the failure timeout. But when observers lose servers in several failure
+// domains, and those do not answer the leader's poll either, the leader polls every server. The
+// ones that stay silent while the others answer at once are then known within a quarter of that
+// time. A healthy zone is sent nothing. See journal/design/outage-verdict.md.
+class OutageDetector {
+ public:
+  explicit OutageDetector(ServerTable& table) : table_(table) {}
+
+  void handle_report(const proto::HealthReport& report);
+  // Call it periodically.
+  void check_servers();
+  // Returns whether the heartbeats of `server` have timed out at `time`.
+  [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
+
+ private:
+  using ServerPointers = std::vector<ServerState*>;
+
+  void check_timeouts();
+  void check_polls();
+  void declare_outage(const ServerPointers& servers, bool is_confirmed);
+
+  ServerTable& table_;
+  Duration previous_noise_{};  // From before the servers that are being polled were lost.
+};
+
+}  // namespace catena::config

@@ -1,0 +1,19 @@
+#include "config/liveness/server_table.h"
+
+#include "wire/codec.h"
+
+namespace catena::config {
+
+// The server answers the policy with a heartbeat, and takes its content from the reply to that.
+void ServerTable::poll_server(ServerState& server) {
+  server.last_poll_time = get_time();
+  if (!is_poll_pending(server)) {
+    server.poll_time = server.last_poll_time;
+    server.poll_answer_time = kNever;
+  }
+  proto::HealthPolicy policy;
+  policy.set_term(catalog.term);
+  send_protobuf(transport, server.id, Lane::kControl, MessageType::kHealthPolicy, policy);
+}
+
+}  // namespace catena::config

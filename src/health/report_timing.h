@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/clock.h"
+
+// The periods on which the observers and the config leader must agree.
+
+namespace catena {
+
+// An observer repeats its report this often while some peer lags.
+inline constexpr Duration kHealthReportInterval = 250ms;
+// A late request, a late probe or a report of one is evidence for this long.
+inline constexpr Duration kEvidenceLifetime = 1s;
+// A gateway and the leader discard each other's last health message after this long.
+inline constexpr Duration kHealthPolicyLifetime = 3s;
+
+}  // namespace catena

@@ -22,6 +22,8 @@
  *   search ends there, because no rule can detect that.
  * - With HAS_STAMPS 1, an old disk is either stale until its next activation, or passes for fresh
  *   (freshness.pml). Only one that passes may hide a write. Otherwise every disk is unknown.
+ * - With HAS_SKIPS 1, every missing member is skipped. Two old disks that pass may then also hide a
+ *   write that a skipped member has.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
  */
@@ -84,7 +86,7 @@ byte proposed_members;
 byte sealed_servers;
 byte witnesses;
 bool has_unrestarted_witness;
-bool has_fresh_witness;
+byte fresh_witnesses;
 byte base_index;
 byte last_index;
 byte source;
@@ -308,7 +310,7 @@ inline handle_seal() {
   :: CONTAINS(active_members & ~new_disks, self) && !IS_DIVERGENT(self) &&
      MINE.prepared_epoch >= active_epoch ->
      witnesses = witnesses | BIT(self);
-     has_fresh_witness = has_fresh_witness || (HAS_STAMPS && !CONTAINS(stale_servers, self));
+     fresh_witnesses = fresh_witnesses | (HAS_STAMPS -> BIT(self) & ~stale_servers : 0);
 #if MAX_STANDBY_CHANGES > 0
      has_unrestarted_member = has_unrestarted_member ||
          (CONTAINS(proposed_members, self) && HAS_RUN_SINCE(active_epoch));
@@ -601,7 +603,7 @@ inline clear_proposal() {
   sealed_servers = 0;
   witnesses = 0;
   has_unrestarted_witness = false;
-  has_fresh_witness = false;
+  fresh_witnesses = 0;
   base_index = 0;
   last_index = 0;
   source = 0;
@@ -747,11 +749,17 @@ inline delete_retained_replicas() {
 #elif defined(MISTAKE_LAST_REMAINING_WITNESS_SUFFICES)
 #define HAS_WITNESSES (has_unrestarted_witness || (witnesses != 0 && MISSING_MEMBERS == 0))
 #elif defined(MISTAKE_FRESH_WITNESS_SUFFICES_ALONE)
-#define HAS_WITNESSES has_fresh_witness
+#define HAS_WITNESSES (fresh_witnesses != 0)
 #elif HAS_STAMPS && !defined(MISTAKE_STALE_WITNESSES_SUFFICE)
-#define HAS_WITNESSES (has_unrestarted_witness || (has_fresh_witness && MISSING_MEMBERS == 0))
+#define HAS_WITNESSES \
+  (has_unrestarted_witness || (fresh_witnesses != 0 && (MISSING_MEMBERS == 0 || MAY_SKIP)))
 #else
 #define HAS_WITNESSES (has_unrestarted_witness || (HAS_TWO(witnesses) && MISSING_MEMBERS == 0))
+#endif
+#ifdef MISTAKE_SKIP_TRUSTS_STALE_WITNESS
+#define MAY_SKIP (HAS_SKIPS && HAS_TWO(witnesses))
+#else
+#define MAY_SKIP (HAS_SKIPS && HAS_TWO(fresh_witnesses))
 #endif
 #define MISSING_MEMBERS (active_members & ~new_disks & ~sealed_servers)
 
@@ -772,6 +780,7 @@ inline start_prepare_phase() {
      assert(old_disk_count >= (HAS_STAMPS -> 1 : 2) && disk_fault_count >= 2);
      FOR_SERVERS(j) {
        assert(!CONTAINS(active_members, j) ||
+              (HAS_SKIPS && CONTAINS(MISSING_MEMBERS, j) && old_disk_count >= 2) ||
               servers[j].replica.records[last_index] != committed_records[last_index])
      }
      skip

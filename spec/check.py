@@ -29,6 +29,7 @@ class Bounds:
     max_standby_changes: int = 0
     max_rollbacks: int = 0
     has_stamps: int = 0
+    has_skips: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -95,6 +96,7 @@ OWNER_ROLLBACK_BOUNDS = OwnershipBounds(
     client_count=2, max_index=7, max_writes=2, max_attachments=1, max_rollbacks=1
 )
 STAMP_BOUNDS = Bounds(max_epoch=2, max_disk_faults=2, has_stamps=1)
+SKIP_BOUNDS = Bounds(max_epoch=2, max_disk_faults=2, has_stamps=1, has_skips=1)
 SHORT_CHAIN_STAMP_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=2,
                                   has_stamps=1)
 
@@ -114,6 +116,7 @@ FAST_BOUNDS: list[AnyBounds] = [
     SHORT_CHAIN_TWO_DISK_BOUNDS,
     FreshnessBounds(),
     STAMP_BOUNDS,
+    SKIP_BOUNDS,
     SHORT_CHAIN_STAMP_BOUNDS,
     Bounds(max_restarts=1),
     Bounds(initial_members=0b11, max_disk_faults=1),
@@ -127,6 +130,7 @@ FULL_BOUNDS: list[AnyBounds] = [
     OwnershipBounds(client_count=2, max_index=8, max_handovers=1, max_rollbacks=1),
     OwnershipBounds(max_index=8, max_writes=2, max_rollbacks=1),
     LeaseBounds(max_epoch=3),
+    dataclasses.replace(SKIP_BOUNDS, max_restarts=1),
     FreshnessBounds(max_stamp=4, max_writes=2, max_restarts=3),
     Bounds(initial_members=0b11, max_restarts=1, max_disk_faults=1, has_stamps=1),
     Bounds(max_index=2, max_restarts=1),
@@ -178,6 +182,7 @@ MISTAKES: dict[str, AnyBounds] = {
     "UNRECORDED_DISK_IS_FRESH": FreshnessBounds(),
     "VERDICT_IS_NOT_STORED": FreshnessBounds(),
     "FRESH_WITNESS_SUFFICES_ALONE": STAMP_BOUNDS,
+    "SKIP_TRUSTS_STALE_WITNESS": SKIP_BOUNDS,
     "STALE_WITNESSES_SUFFICE": SHORT_CHAIN_STAMP_BOUNDS,
     "DECIDED_EPOCH_COUNTS_AS_COMMITTED": SKIPPED_EPOCH_BOUNDS,
     "DIVERGENT_REPLICA_TRUSTED": ROLLBACK_BOUNDS,

@@ -108,7 +108,7 @@ class OldDiskCheck {
   // A restart must not turn a stale disk into a fresh one, and neither must an election.
   void take_random_step(const proto::Volume& record, bool is_stamped) {
     const NodeId member{record.members(random_.draw_choice({0, 1, 2})).server()};
-    const std::uint64_t step = random_.draw_below(10);
+    const std::uint64_t step = random_.draw_below(11);
     if (step < 4) {
       cluster_.start_node(random_.draw_chance(0.7) ? member : draw_server());
     } else if (step == 4) {
@@ -120,6 +120,8 @@ class OldDiskCheck {
       submit_request(fmt::format("remove_server {{ server: '{}' }}", member));
     } else if (step == 7 && is_stamped) {
       submit_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", member));
+    } else if (step == 8 && is_stamped) {
+      submit_request(fmt::format("skip_servers {{ servers: '{}' }}", member));
     } else {
       get_guest().queue_operations(4);
     }

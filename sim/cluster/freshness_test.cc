@@ -69,6 +69,18 @@ class FreshnessTest : public ScenarioTest {
         fmt::format("confirm_witness {{ name: 'v1' server: '{}' {} }}", server, fields));
   }
 
+  admin::SkipReport skip_servers(const std::vector<NodeId>& servers) {
+    const std::string text = fmt::format("skip_servers {{ servers: ['{}'] }}", fmt::join(servers, "', '"));
+    return execute_admin_request(*cluster_, parse_admin_request(text)).value().skipped();
+  }
+
+  // Returns whether the first read of a restarted guest finishes within `timeout`.
+  bool try_read(Duration timeout) {
+    cluster_->start_node(kFirstGateway);
+    get_guest().read(kFirstBlock);
+    return world_.run_until([this] { return workload_->is_idle(); }, timeout);
+  }
+
   admin::VolumeExplanation explain_volume() {
     return execute_admin_request(*cluster_, parse_admin_request("explain_volume { name: 'v1' }"))
         ->explanation();
@@ -200,6 +212,77 @@ TEST_F(FreshnessTest, LossThatTheOperatorAcceptsIsRecordedForAFreshDiskToo) {
   start_servers_except({chain_[0]});
   EXPECT_EQ(confirm_witness(chain_[2], kAcceptLoss), "");
   expect_recorded_loss();
+}
+
+TEST_F(FreshnessTest, SkipResumesAWaitingVolumeAndEndsWhenTheServerReturns) {
+  start_chain();
+  write_and_lose_power(0);
+  start_servers_except({chain_[2]});
+  EXPECT_FALSE(try_read(10s));
+  EXPECT_EQ(explain_volume().command(), fmt::format("catena server skip {}", chain_[2]));
+  EXPECT_EQ(skip_servers({chain_[2]}).resumable_count(), 1);
+  workload_->wait_until_idle("read after the skip", 1s);
+  expect_every_write();
+  EXPECT_NE(find_retained(get_record(), chain_[2]), nullptr);
+
+  start_servers_except({});
+  EXPECT_NE(find_member(get_record(), chain_[2]), nullptr);
+  EXPECT_FALSE(cluster_->get_metadata().get_servers().at(chain_[2]).is_skipped());
+  EXPECT_EQ(get_cluster_status(*cluster_).recovery().new_copies_started(), 0);
+}
+
+TEST_F(FreshnessTest, SkipOfAnIdleVolumeOutlastsAnElection) {
+  start_chain();
+  write_and_lose_power(0);
+  start_servers_except({chain_[0]});
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().unavailable(), 1);
+  skip_servers({chain_[0]});
+  cluster_->get_metadata_cluster().depose_leader();
+  world_.run_for(10s);
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().unavailable(), 0);
+  EXPECT_TRUE(try_read(5s));
+  expect_every_write();
+}
+
+TEST_F(FreshnessTest, SkipListsAVolumeWithOneFreshWitness) {
+  start_chain();
+  write_and_lose_power(1);
+  start_servers_except({chain_[2]});
+  EXPECT_FALSE(try_read(10s));
+  const admin::SkipReport report = skip_servers({chain_[2]});
+  EXPECT_EQ(report.resumable_count(), 0);
+  ASSERT_EQ(report.blocked_volumes_size(), 1);
+  EXPECT_EQ(report.blocked_volumes(0).volume(), "v1");
+  world_.run_for(30s);
+  EXPECT_FALSE(has_resumed());
+  start_servers_except({});
+  expect_every_write();
+}
+
+TEST_F(FreshnessTest, SkipOfAnotherServerResumesNothing) {
+  start_chain();
+  write_and_lose_power(0);
+  std::vector<NodeId> others = cluster_->list_nodes(Role::kStorage);
+  std::erase_if(others, [this](NodeId server) { return std::ranges::count(chain_, server) != 0; });
+  start_servers_except({others[0], chain_[1]});
+  EXPECT_EQ(skip_servers({others[0], chain_[0]}).blocked_count(), 1);
+  EXPECT_FALSE(try_read(30s));
+}
+
+TEST_F(FreshnessTest, SkipDelayResumesAVolumeWithoutAnOperator) {
+  start_chain();
+  EXPECT_EQ(execute_request("set_setting { key: 'recovery.skip_delay' value: '40s' }"), "");
+  write_and_lose_power(0);
+  start_servers_except({chain_[1]});
+  EXPECT_FALSE(try_read(15s));
+  workload_->wait_until_idle("read after skip_delay", 15s);
+  expect_every_write();
+}
+
+TEST_F(FreshnessTest, SkipIsRefusedBeforeTheFormatGate) {
+  start_chain({.initial_format = Format::k2});
+  EXPECT_THAT(execute_request(fmt::format("skip_servers {{ servers: '{}' }}", chain_[0])),
+              HasSubstr("format=2"));
 }
 
 TEST_F(FreshnessTest, RemovalNeedsAnAcceptedLossBeforeTheFormatGate) {

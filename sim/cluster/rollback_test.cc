@@ -157,7 +157,7 @@ TEST_F(RollbackTest, IdleVolumeNamesTheMemberThatItWaitsFor) {
   const NodeId missing_server = lose_power_with_old_disks(0, true).front();
   start_servers_except(missing_server);
   world_.run_for(15s);
-  EXPECT_EQ(explain_volume().command(), fmt::format("catena server remove {}", missing_server));
+  EXPECT_EQ(explain_volume().command(), fmt::format("catena server skip {}", missing_server));
   EXPECT_EQ(get_cluster_status(*cluster_).volumes().unavailable(), 1);
 }
 

@@ -49,6 +49,8 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
      "Start to move every replica off a server"},
     {"POST", "/v1/servers/{server}/remove", "remove_server", "server",
      "Declare a server permanently lost"},
+    {"POST", "/v1/servers/skip", "skip_servers", "skipped",
+     "Resume restarted volumes without unreachable servers, which keep their replicas"},
     {"PUT", "/v1/servers/{server}/maintenance", "set_maintenance", "server",
      "Suppress or allow the replacement of a server"},
     {"DELETE", "/v1/gateways/{gateway}", "remove_gateway", "empty", "Forget a retired gateway"},

@@ -22,6 +22,8 @@ void fill_fields(google::protobuf::Message& message) {
       reflection.SetUInt64(&message, field, std::numeric_limits<std::uint64_t>::max() - index);
     } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_BOOL) {
       reflection.SetBool(&message, field, true);
+    } else if (field->is_repeated()) {
+      reflection.AddString(&message, field, "../a b?c=d&e%2F\"\né" + field->name());
     } else {
       reflection.SetString(&message, field, "../a b?c=d&e%2F\"\né" + field->name());
     }

@@ -21,7 +21,7 @@ Status list_servers(const CommandContext& context, admin::Request& request) {
     const bool is_known = server.state() != kUnknownState;
     rows.push_back(
         {server.id(), server.row().empty() ? server.rack() : server.row() + "/" + server.rack(),
-         server.address(), server.state(), server.mode(),
+         server.address(), server.state() + (server.skipped() ? ", skipped" : ""), server.mode(),
          is_known ? std::to_string(server.replica_count()) : "?",
          is_known ? format_size(server.used_bytes()) : "?", format_size(server.capacity_bytes())});
   }
@@ -79,6 +79,35 @@ void add_remove_command(CLI::App& group) {
   });
 }
 
+void print_skip_report(const admin::SkipReport& report) {
+  fmt::print("{} can resume, and {} cannot\n", format_count(report.resumable_count(), "volume"),
+             report.blocked_count());
+  std::vector<TableRow> rows;
+  for (const admin::Problem& problem : report.blocked_volumes()) {
+    rows.push_back({problem.volume(), problem.reason()});
+  }
+  if (std::cmp_less(rows.size(), report.blocked_count())) {
+    rows.push_back({"...", "`catena volume list --unhealthy` lists the others"});
+  }
+  print_table(rows);
+}
+
+void add_skip_command(CLI::App& group) {
+  const AdminCommand command(
+      group, "skip", "Resume restarted volumes without these servers, which keep their replicas");
+  command.app
+      .add_option_function<std::vector<std::string>>(
+          "servers",
+          [request = command.request](const std::vector<std::string>& servers) {
+            request->mutable_skip_servers()->mutable_servers()->Assign(servers.begin(),
+                                                                       servers.end());
+          },
+          "Node ids, for example storage-3 storage-7")
+      ->required();
+  command.set_printer(
+      [](const auto&, const admin::Response& response) { print_skip_report(response.skipped()); });
+}
+
 void add_maintenance_command(CLI::App& group) {
   const AdminCommand command(group, "maintenance",
                              "Suppress the replacement of a server while it is down");
@@ -104,6 +133,7 @@ void add_server_commands(CLI::App& program) {
   list.set_action(list_servers);
   add_drain_command(group);
   add_remove_command(group);
+  add_skip_command(group);
   add_maintenance_command(group);
 }
 

@@ -64,6 +64,9 @@ bool has_running_witness(std::span<const Participant> participants, Epoch last_e
 // Returns the number of witnesses, without those whose dropped records the longest log lacks.
 int count_intact_witnesses(std::span<const Participant> participants, Epoch last_epoch);
 
+// Returns the number of those that are fresh.
+int count_fresh_witnesses(std::span<const Participant> participants, Epoch last_epoch);
+
 // Returns whether an intact witness is fresh, and the longest log reaches `known_commit_index`.
 bool has_fresh_log(std::span<const Participant> participants, Epoch last_epoch,
                    LogIndex known_commit_index);

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "config/api/server_skip.h"
 #include "config/rebuild/missed_specs.h"
 
 namespace catena::config {
@@ -16,6 +17,7 @@ constexpr Duration kSmallRequestWindow = 400ms;  // More than a heartbeat interv
 constexpr Duration kRollbackDetectionTime = 3s;
 constexpr Duration kMaxScheduleDelay = 250ms;
 constexpr Duration kAnnouncementInterval = 1s;
+constexpr Duration kSkipCheckInterval = 1s;
 
 }  // namespace
 
@@ -30,6 +32,8 @@ Leader::Leader(const ReplicaContext& context, Host& host)
       tick_task_(context.loop, kScheduleInterval, [this] { handle_tick(); }),
       announcement_task_(context.loop, kAnnouncementInterval,
                          [this] { components_.commands.announce_revision(); }),
+      skip_task_(context.loop, kSkipCheckInterval,
+                 [this] { skip_overdue_servers(components_.admin_context); }),
       stamp_task_(context.loop, StampTable::kTickInterval, [this] {
         components_.stamps.start_tick(zone_.get_time());
         commit_stamps();

@@ -104,6 +104,7 @@ class Leader {
   TimePoint tick_time_;
   PeriodicTask tick_task_;
   PeriodicTask announcement_task_;
+  PeriodicTask skip_task_;
   PeriodicTask stamp_task_;
 };
 

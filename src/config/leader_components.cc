@@ -51,6 +51,9 @@ void LeaderComponents::apply_heartbeat(NodeId server, proto::Heartbeat heartbeat
   StalledVolumes stalls;
   stalls.Swap(heartbeat.mutable_stalled_volumes());
   health.handle_heartbeat(server, std::move(heartbeat));
+  if (state.record.is_skipped() && is_commandable(state)) {
+    catalog.change_server(server, [](proto::ServerRecord& record) { record.clear_is_skipped(); });
+  }
   chains.handle_heartbeat(state, stalls);
 }
 

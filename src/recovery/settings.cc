@@ -44,6 +44,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "The same while more than 10% of the servers, or a whole rack, are unreachable"},
     {"recovery.single_copy_delay", &RecoverySettings::single_copy_delay,
      "Time until a volume with one reachable copy gets a second one"},
+    {"recovery.skip_delay", &RecoverySettings::skip_delay,
+     "Time until restarted volumes no longer wait for an unreachable server; 0 means never"},
     {"recovery.scrub_interval", &RecoverySettings::scrub_interval,
      "Time in which every volume is scrubbed once; 0 disables the periodic scrub"},
     {"recovery.max_chain_changes", &RecoverySettings::max_chain_changes,

@@ -6,6 +6,7 @@
 #include "config/api/admin_volumes.h"
 #include "config/api/incomplete_volumes.h"
 #include "config/api/revocation_delivery.h"
+#include "config/api/server_skip.h"
 #include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
 #include "config/status/admin_top.h"
@@ -142,6 +143,8 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return remove_server(context_, request.remove_server());
     case admin::Request::kRemoveGateway:
       return remove_gateway(context_, request.remove_gateway());
+    case admin::Request::kSkipServers:
+      return skip_servers(context_, request.skip_servers());
     case admin::Request::kSetMaintenance:
       return set_maintenance(context_, request.set_maintenance());
     case admin::Request::kSetTenant:

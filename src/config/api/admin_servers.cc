@@ -32,15 +32,6 @@ Result<const ServerState*> find_server(const ZoneView& zone, const std::string& 
   return &entry->second;
 }
 
-Result<const ServerState*> find_unremoved_server(const ZoneView& zone, const std::string& name) {
-  CATENA_ASSIGN_OR_RETURN(const ServerState* server, find_server(zone, name));
-  if (server->record.mode() == proto::ServerRecord::REMOVED) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{0} has been removed; `catena server add {0}` readmits it", server->id);
-  }
-  return server;
-}
-
 admin::Response set_mode(const AdminContext& context, const ServerState& server, Mode mode) {
   const ZoneView& zone = context.zone;
   context.catalog.set_server_mode(server.id, mode);
@@ -102,6 +93,15 @@ Status confirm_unproven_volumes(const AdminContext& context, const ServerState& 
 }
 
 }  // namespace
+
+Result<const ServerState*> find_unremoved_server(const ZoneView& zone, const std::string& name) {
+  CATENA_ASSIGN_OR_RETURN(const ServerState* server, find_server(zone, name));
+  if (server->record.mode() == proto::ServerRecord::REMOVED) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{0} has been removed; `catena server add {0}` readmits it", server->id);
+  }
+  return server;
+}
 
 AdminResult add_server(const AdminContext& context, const admin::AddServerRequest& request) {
   const ZoneView& zone = context.zone;

@@ -7,6 +7,8 @@
 
 namespace catena::config {
 
+Result<const ServerState*> find_unremoved_server(const ZoneView& zone, const std::string& name);
+
 AdminResult add_server(const AdminContext& context, const admin::AddServerRequest& request);
 AdminResult drain_server(const AdminContext& context, const admin::ServerName& request);
 AdminResult remove_server(const AdminContext& context, const admin::RemoveServerRequest& request);

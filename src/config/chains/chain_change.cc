@@ -73,6 +73,7 @@ bool bind_participants(ChainTable& chains, VolumeState& volume) {
       participant.is_disk_lost =
           is_disk_gone(server, find_member(volume.record.volume(), server.id)->disk_id());
       participant.is_removed = server.record.mode() == proto::ServerRecord::REMOVED;
+      participant.is_skipped = is_skipped(server);
     }
     if (std::exchange(participant.incarnation, incarnation) != incarnation && incarnation != 0) {
       volume.resend_time = kDistantPast;

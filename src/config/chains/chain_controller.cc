@@ -10,6 +10,7 @@
 #include "config/chains/urgent_change.h"
 #include "config/chains/volume_controller.h"
 #include "config/chains/volume_prefetch.h"
+#include "config/chains/witness_wait.h"
 #include "config/chains/write_position.h"
 
 namespace catena::config {
@@ -124,6 +125,15 @@ void ChainController::confirm_witness(VolumeId id, NodeId server, Confirmation c
   volume.confirmed_witness = server;
   volume.confirmation = std::max(volume.confirmation, confirmation);
   volume.retry_time = kDistantPast;
+}
+
+void ChainController::handle_server_skip(NodeId server) {
+  for (const VolumeId id : chains_.get_inventory(server).volumes) {
+    if (survey_witnesses(chains_, chains_.get_volume(id)).is_resumed_by_skip()) {
+      chains_.blockers.erase(id);
+    }
+  }
+  handle_server_change(chains_.get_server(server));
 }
 
 void ChainController::confirm_unverified_replica(VolumeId id, NodeId server) {

@@ -72,6 +72,8 @@ class ChainController {
   void request_working_chain(VolumeId id, TimePoint start_time);
   // Ends the wait for other members than `server`, until the next epoch or election.
   void confirm_witness(VolumeId id, NodeId server, Confirmation confirmation);
+  // The record of `server` has just been marked as skipped.
+  void handle_server_skip(NodeId server);
   // Lets the volume use the replica that find_unverified_replica has returned.
   void confirm_unverified_replica(VolumeId id, NodeId server);
   // See salvage.h and write_position.h. The controller must outlive the operations.

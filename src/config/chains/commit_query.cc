@@ -32,10 +32,13 @@ bool query_gateway_commits(ChainTable& chains, VolumeState& volume, Duration tim
     return false;
   }
   // Any gateway may have yet to find a new leader, and that of a session may be reconnecting.
+  // After a skip, the latter is more likely to be on a missing host.
+  const bool has_skipped_member =
+      std::ranges::any_of(change.coordinator.get_participants(), &Participant::is_skipped);
   bool is_waiting = std::ranges::any_of(
       chains.gateways.list_unreported_gateways(chains.catalog.start_time), [&](NodeId gateway) {
         return now - chains.catalog.start_time < timeout ||
-               std::ranges::count(volume.session_gateways, gateway) != 0;
+               (std::ranges::count(volume.session_gateways, gateway) != 0 && !has_skipped_member);
       });
   const CommitQuery query{.volume = volume.id, .epoch = change.coordinator.get_epoch()};
   for (const NodeId gateway : chains.gateways.list_subscribed_shards(volume.id)) {

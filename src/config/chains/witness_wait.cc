@@ -34,7 +34,7 @@ std::string describe_incomplete_log(const VolumeState& volume) {
 // All witnesses have restarted. `reason` is empty unless their log is known to be incomplete.
 Blocker describe_witness_wait(const proto::Volume& record, const WitnessSurvey& survey,
                               std::string reason) {
-  const auto& [witnesses, missing, is_proven, is_stale] = survey;
+  const auto& [witnesses, missing, is_proven, is_stale, may_skip, are_missing_skipped] = survey;
   const std::string awaited = missing.empty() ? "the original disk of another member"
                                               : fmt::format("{}", fmt::join(missing, " and "));
   if (witnesses.empty() && missing.empty()) {
@@ -52,7 +52,8 @@ Blocker describe_witness_wait(const proto::Volume& record, const WitnessSurvey& 
     // It names no witness, so that `catena status` groups the volumes that await one server.
     return {fmt::format("the other members have restarted{}; waiting for {}",
                         is_proven ? "" : " and may hold old disks", awaited),
-            fmt::format("catena server remove {}{}", missing.front(), option)};
+            may_skip ? fmt::format("{} {}", kSkipCommand, fmt::join(missing, " "))
+                     : fmt::format("catena server remove {}{}", missing.front(), option)};
   }
   if (reason.empty()) {
     reason = fmt::format("{} has restarted{}", witnesses.front(),
@@ -69,7 +70,7 @@ WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volu
                                NodeId removed_server) {
   const proto::Volume& record = volume.record.volume();
   WitnessSurvey survey{.is_stale = true};
-  bool has_fresh_witness = false;
+  int fresh_witness_count = 0;
   LogIndex last_index = 0;
   for (const proto::Member& member : record.members()) {
     const ServerState& server = chains.get_server(NodeId{member.server()});
@@ -83,13 +84,18 @@ WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volu
       survey.witnesses.push_back(server.id);
       survey.is_proven |= replica->active_epoch >= record.epoch();
       survey.is_stale &= replica->freshness == proto::STALE;
-      has_fresh_witness |= replica->freshness == proto::FRESH && !replica->has_dropped_records;
+      fresh_witness_count += replica->freshness == proto::FRESH && !replica->has_dropped_records ? 1 : 0;
       last_index = std::max(last_index, replica->last_index);
     }
   }
-  survey.is_proven |= has_fresh_witness && last_index >= get_known_commit_index(volume);
+  const bool has_known_writes = last_index >= get_known_commit_index(volume);
+  survey.may_skip = !survey.is_proven && !survey.missing.empty() && has_known_writes &&
+                    fresh_witness_count >= kMinRestartedWitnessCount;
+  survey.are_missing_skipped = std::ranges::all_of(
+      survey.missing, [&](NodeId server) { return is_skipped(chains.get_server(server)); });
+  survey.is_proven |= fresh_witness_count != 0 && has_known_writes;
   if (may_have_moved(chains, volume)) {
-    survey.is_proven = false;
+    survey.is_proven = survey.may_skip = false;
     std::ranges::copy_if(chains.catalog.list_missed_servers(), std::back_inserter(survey.missing),
                          [&](NodeId server) {
                            return server != removed_server &&
@@ -138,6 +144,8 @@ Blocker describe_missing_witness(const ChainTable& chains, const VolumeState& vo
       survey.missing.push_back(participant.server);
     }
   }
+  survey.may_skip =
+      survey.is_proven && count_fresh_witnesses(participants, record.epoch()) >= kMinRestartedWitnessCount;
   return describe_witness_wait(record, survey,
                                survey.is_proven ? "" : describe_incomplete_log(volume));
 }
@@ -156,7 +164,7 @@ std::optional<Blocker> predict_missing_witness(const ChainTable& chains,
     }
   }
   const WitnessSurvey survey = survey_witnesses(chains, volume);
-  if (record.epoch() == 0 || survey.witnesses.empty() ||
+  if (record.epoch() == 0 || survey.witnesses.empty() || survey.is_resumed_by_skip() ||
       (survey.missing.empty() && !survey.is_stale)) {
     return std::nullopt;
   }

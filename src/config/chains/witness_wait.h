@@ -7,12 +7,18 @@
 
 namespace catena::config {
 
+inline constexpr std::string_view kSkipCommand = "catena server skip";
+
 // The members of the last active epoch, as their latest statuses show them.
 struct WitnessSurvey {
+  [[nodiscard]] bool is_resumed_by_skip() const { return may_skip && are_missing_skipped; }
+
   std::vector<NodeId> witnesses;
   std::vector<NodeId> missing;  // Servers that may know more, and have not been given up.
   bool is_proven = false;       // A witness runs or is fresh, and no later chain can exist.
   bool is_stale = false;        // Every witness is.
+  bool may_skip = false;        // Members are missing, and the witnesses suffice without them.
+  bool are_missing_skipped = false;
 };
 
 // Counts `removed_server` as removed.

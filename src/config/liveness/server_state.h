@@ -113,4 +113,15 @@ inline bool is_commandable(const ServerState& server) {
   return is_reachable(server) && !is_disk_lost(server, server.record.disk_id());
 }
 
+// Returns whether a volume with two fresh witnesses resumes without `server`.
+inline bool is_skipped(const ServerState& server) {
+  return server.record.is_skipped() && !is_commandable(server);
+}
+
+// Returns whether volumes may be waiting for `server`, and have not been told to skip it.
+inline bool is_skippable(const ServerState& server) {
+  return !is_commandable(server) && !server.record.is_skipped() && server.record.disk_id() != 0 &&
+         server.record.mode() != proto::ServerRecord::REMOVED;
+}
+
 }  // namespace catena::config

@@ -330,6 +330,7 @@ admin::ServerInfo describe_server(const ZoneView& zone, const proto::ServerRecor
   const proto::Heartbeat& heartbeat = server.heartbeat;
   admin::ServerInfo info = describe_server_record(record);
   info.set_state(std::string(get_server_state(server)));
+  info.set_skipped(is_skipped(server));
   info.set_used_bytes(heartbeat.space().used_bytes());
   info.set_reserved_bytes(heartbeat.space().reserved_bytes());
   info.set_replica_count(count_replicas(zone, server));

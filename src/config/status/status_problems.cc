@@ -7,6 +7,7 @@
 #include "config/chains/attachments.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
+#include "config/chains/witness_wait.h"
 #include "config/liveness/automatic_drain.h"
 #include "config/status/admin_reports.h"
 #include "config/status/damage_report.h"
@@ -110,54 +111,15 @@ void add_format_problems(const ZoneView& zone, Problems& problems) {
   }
 }
 
-// Returns why the volume serves no I/O, or nullopt if it does or only needs a chain change.
-std::optional<Problem> find_outage(const ZoneView& zone, const VolumeState& volume) {
-  const auto blocker = zone.chains.blockers.find(volume.id);
-  const bool has_copy = count_copies(zone, volume) != 0 || volume.record.volume().epoch() == 0;
-  if (has_copy && blocker == zone.chains.blockers.end()) {
-    return std::nullopt;
-  }
-  const MissingReplicas missing = find_missing_replicas(zone, volume);
-  const std::string conditions = missing.servers.empty() ? "" : ": " + missing.description;
-  Problem problem{.kind = "volume_unavailable",
-                  .severity = Severity::kCritical,
-                  .nodes = missing.servers,
-                  .volumes = {volume.id}};
-  if (blocker != zone.chains.blockers.end() &&
-      (!blocker->second.command.empty() || find_rebuild_blocker(zone.chains, volume))) {
-    problem.reason = blocker->second.reason;
-    problem.command = blocker->second.command;
-  } else if (has_copy) {
-    problem.reason = blocker->second.reason + conditions;
-    problem.command = "catena server add";
-  } else if (zone.scheduler.is_merging(volume.id)) {
-    problem.reason = zone.scheduler.explain_volume(volume.id, zone.get_time()) + conditions;
-    return problem;
-  } else if (const NodeId server = find_unverified_replica(volume); server != NodeId::kNone) {
-    problem.reason = fmt::format(
-        "no member is full, and {} may hold writes that `volume confirm` discarded under version "
-        "0.1.0",
-        server);
-    problem.action =
-        "If that command was never used on this volume, confirm the replica. Otherwise the "
-        "discarded writes would replace later ones";
-    problem.command = fmt::format("catena volume confirm {} {} --accept-loss",
-                                  volume.record.volume().spec().name(), server);
-  } else {
-    problem.reason = "no full copy is reachable" + conditions;
-    problem.action = "Put an old disk back or readmit a removed server. Otherwise see what remains";
-    problem.command = "catena volume salvage " + volume.record.volume().spec().name();
-  }
-  if (!missing.unreachable_servers.empty()) {
-    problem.action = fmt::format("Start {}, each with its disk. The volume then resumes by itself",
-                                 format_nodes(missing.unreachable_servers));
-    if (blocker == zone.chains.blockers.end() || blocker->second.command.empty()) {
-      problem.command = make_start_command(missing.unreachable_servers.front());
-    } else {
-      problem.action += ". Use the command only if that is impossible";
+// One command resumes all volumes, so it names every server that some volume may wait for.
+std::string make_skip_command(const ZoneView& zone) {
+  std::string command(kSkipCommand);
+  for (const auto& [id, server] : zone.health.get_servers()) {
+    if (is_skippable(server) && !zone.chains.get_inventory(id).volumes.empty()) {
+      command += fmt::format(" {}", id);
     }
   }
-  return problem;
+  return command;
 }
 
 // Volumes that wait for the same reason share one problem.
@@ -290,6 +252,55 @@ Problem explain_copies(const ZoneView& zone, const VolumeState& volume) {
 }
 
 }  // namespace
+
+std::optional<Problem> find_outage(const ZoneView& zone, const VolumeState& volume) {
+  const auto blocker = zone.chains.blockers.find(volume.id);
+  const bool has_copy = count_copies(zone, volume) != 0 || volume.record.volume().epoch() == 0;
+  if (has_copy && blocker == zone.chains.blockers.end()) {
+    return std::nullopt;
+  }
+  const MissingReplicas missing = find_missing_replicas(zone, volume);
+  const std::string conditions = missing.servers.empty() ? "" : ": " + missing.description;
+  Problem problem{.kind = "volume_unavailable",
+                  .severity = Severity::kCritical,
+                  .nodes = missing.servers,
+                  .volumes = {volume.id}};
+  if (blocker != zone.chains.blockers.end() &&
+      (!blocker->second.command.empty() || find_rebuild_blocker(zone.chains, volume))) {
+    problem.reason = blocker->second.reason;
+    problem.command = blocker->second.command.starts_with(kSkipCommand) ? make_skip_command(zone) : blocker->second.command;
+  } else if (has_copy) {
+    problem.reason = blocker->second.reason + conditions;
+    problem.command = "catena server add";
+  } else if (zone.scheduler.is_merging(volume.id)) {
+    problem.reason = zone.scheduler.explain_volume(volume.id, zone.get_time()) + conditions;
+    return problem;
+  } else if (const NodeId server = find_unverified_replica(volume); server != NodeId::kNone) {
+    problem.reason = fmt::format(
+        "no member is full, and {} may hold writes that `volume confirm` discarded under version "
+        "0.1.0",
+        server);
+    problem.action =
+        "If that command was never used on this volume, confirm the replica. Otherwise the "
+        "discarded writes would replace later ones";
+    problem.command = fmt::format("catena volume confirm {} {} --accept-loss",
+                                  volume.record.volume().spec().name(), server);
+  } else {
+    problem.reason = "no full copy is reachable" + conditions;
+    problem.action = "Put an old disk back or readmit a removed server. Otherwise see what remains";
+    problem.command = "catena volume salvage " + volume.record.volume().spec().name();
+  }
+  if (!missing.unreachable_servers.empty()) {
+    problem.action = fmt::format("Start {}, each with its disk. The volume then resumes by itself",
+                                 format_nodes(missing.unreachable_servers));
+    if (blocker == zone.chains.blockers.end() || blocker->second.command.empty()) {
+      problem.command = make_start_command(missing.unreachable_servers.front());
+    } else {
+      problem.action += ". Use the command only if that is impossible";
+    }
+  }
+  return problem;
+}
 
 void add_problems(const ZoneView& zone, admin::ClusterStatus& status) {
   Problems problems;

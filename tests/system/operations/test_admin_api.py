@@ -76,6 +76,7 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("revoke_credential", identity="alice")
     call("delete_tenant", name="acme")
     call("set_maintenance", server="storage-1", enabled=True)
+    assert call("skip_servers", servers=["storage-1"])["blocked_volumes"] == []
     call("drain_server", server="storage-2")
     call("add_server", server="storage-2")
     call("remove_server", server="storage-3")

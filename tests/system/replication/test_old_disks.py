@@ -166,7 +166,7 @@ def test_removal_of_the_missing_member_needs_fresh_disks_or_an_accepted_loss(sta
     wait_for_stamps(cluster)
     lose_power(cluster, chain, witnesses if are_disks_old else [])
     cluster.start(*witnesses)
-    wait_for_advice(cluster, "old copies" if are_disks_old else f"server remove {missing_member}")
+    wait_for_advice(cluster, "old copies" if are_disks_old else f"server skip {missing_member}")
     require_status(cluster, lambda status: status["servers"]["up"] == 3, "the witnesses are up")
     assert cluster.try_command("server", "remove", missing_member) != are_disks_old
     if are_disks_old:

@@ -143,6 +143,7 @@ void OutageDetector::declare_outage(const ServerPointers& servers, bool is_confi
       change_state(table_, *server, HealthEvent::kLag);
     }
   }
+  spdlog::info("the outage has server_count={} is_confirmed={}", ids.size(), is_confirmed);
   if (is_confirmed) {
     // Their lag is explained, and must not hide a slow server among the others.
     table_.noise = std::min(table_.noise, previous_noise_);

@@ -26,7 +26,10 @@ ZONE_OPTIONS = [
 POLICIES: dict[str, list[str]] = {"Default": [], "Reflex": ["--set", "recovery.reflex", "true"]}
 LOAD_SHARES = [0.3, 0.6, 0.9]
 FAULTS = {
+    "30% cut, 0.05 s": ["--fault", "0.05"],
     "30% cut, 0.2 s": ["--fault", "0.2"],
+    "30% cut, 0.3 s": ["--fault", "0.3"],
+    "30% cut, 0.5 s": ["--fault", "0.5"],
     "30% cut, 1 s": ["--fault", "1"],
     "30% cut, 5 s": ["--fault", "5"],
     "30% cut, 20 s, past the hold-down": ["--fault", "20"],
@@ -34,6 +37,7 @@ FAULTS = {
     "60% cut, 5 s": ["--fault", "5", "--share", "0.6"],
     "40% restart, 5 s": ["--fault", "5", "--share", "0.4", "--restart"],
     "30% flap every 2 s for 10 s": ["--fault", "10", "--flap", "2"],
+    "30% flap every 0.4 s for 10 s": ["--fault", "10", "--flap", "0.4"],
     "30% cut and a slow server, 5 s": ["--fault", "5", "--slow-server"],
     "30% cut with the leader, 5 s": ["--fault", "5", "--leader"],
 }
@@ -62,8 +66,9 @@ def measure_capacity(simulator: str) -> float:
 
 def plot_results(results: Results, path: str) -> None:
     plt.rcParams["svg.fonttype"] = "none"
-    figure, axes = plt.subplots(1, len(POLICIES), sharey=True, figsize=(9, 4), layout="tight")
-    for axis, policy in zip(axes, POLICIES):
+    figure, axes = plt.subplots(1, len(POLICIES), sharey=True, figsize=(9, 5), layout="tight",
+                                squeeze=False)
+    for axis, policy in zip(axes[0], POLICIES):
         rows = [[results[policy, fault, share]["latency_time"] for share in LOAD_SHARES]
                 for fault in FAULTS]
         axis.pcolormesh([[HEAL_TIMEOUT_SECONDS if time is None else time for time in row]
@@ -86,8 +91,11 @@ def main() -> int:
     parser.add_argument("simulator", help="path of catena_storm_sim")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--capacity-rate", type=float, help="default: measured")
+    parser.add_argument("--default-only", action="store_true", help="omit the reflex policy")
     parser.add_argument("--plot", help="path of the SVG file to write")
     arguments = parser.parse_args()
+    if arguments.default_only:
+        del POLICIES["Reflex"]
     capacity_rate = arguments.capacity_rate or measure_capacity(arguments.simulator)
     print(f"capacity: {capacity_rate} requests per second and server", flush=True)
 

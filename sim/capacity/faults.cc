@@ -174,6 +174,8 @@ std::span<const Scenario> list_scenarios() {
        degrade_victim_link([](LinkOptions& link) { link.loss_probability = 0.05; })},
       {"slow-disk", "One disk is ten times slower", kGrayFault,
        [](FaultContext& context) { slow_down_disk(context, 10); }},
+      {"throttled-disk", "One disk serves about 20 requests per second", kGrayFault,
+       [](FaultContext& context) { slow_down_disk(context, 1000); }},
       {"hung-disk", "One disk needs seconds for each request", kGrayFault,
        [](FaultContext& context) { slow_down_disk(context, 5000); }},
       {"capped-link", "One host's link carries three quarters of its load", kGrayFault, cap_link},

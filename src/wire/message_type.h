@@ -47,6 +47,8 @@ enum class MessageType : std::uint16_t {
   kRegistrationReply = 35,  // proto::RegistrationReply
   kServerCommands = 36,     // proto::ServerCommands
   kServerReports = 37,      // proto::ServerReports
+  kSnapshotRequest = 46,    // proto::SnapshotRequest
+  kSnapshotReport = 47,     // proto::SnapshotReport
 
   // Gateway or operator, and config service.
   kGatewayRequest = 48,        // proto::GatewayRequest
@@ -57,11 +59,18 @@ enum class MessageType : std::uint16_t {
   kCommitQueryReply = 53,      // CommitQuery
   kHandover = 54,              // proto::Handover
   kHandoverReply = 55,         // proto::Handover
+  kFlattenStep = 100,       // proto::FlattenStep
+  kFlattenStepReply = 101,  // proto::FlattenStep
 
   // Failure detection.
   kProbeRequest = 56,  // ProbeRequest
   kHealthReport = 57,  // proto::HealthReport
   kHealthPolicy = 58,  // proto::HealthPolicy
+
+  // Exclusions.
+  kExclusionNotice = 120,   // proto::ExclusionNotice, from the leader to a gateway
+  kExclusionRequest = 121,  // ExclusionRequest, from a gateway to a survivor
+  kExclusionRefusal = 122,  // The same, returned
 
   // Between config replicas.
   kConfigPeer = 64,  // Defined by the config service.

@@ -70,7 +70,8 @@ class FreshnessTest : public ScenarioTest {
   }
 
   admin::SkipReport skip_servers(const std::vector<NodeId>& servers) {
-    const std::string text = fmt::format("skip_servers {{ servers: ['{}'] }}", fmt::join(servers, "', '"));
+    const std::string text =
+        fmt::format("skip_servers {{ servers: ['{}'] }}", fmt::join(servers, "', '"));
     return execute_admin_request(*cluster_, parse_admin_request(text)).value().skipped();
   }
 

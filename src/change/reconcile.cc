@@ -136,8 +136,8 @@ bool has_fresh_log(std::span<const Participant> participants, Epoch last_epoch,
 }
 
 // A restarted witness may run on an old copy of its disk, and a very recent copy passes for fresh.
-// So no number of them suffices while another member might know more, unless that one is skipped and
-// two are fresh. Without stamps, two must agree, and a removal is no evidence about the third.
+// So no number of them suffices while another member might know more, unless that one is skipped
+// and two are fresh. Without stamps, two must agree, and a removal is no evidence about the third.
 bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_epoch,
                           LogIndex known_commit_index) {
   if (last_epoch == 0 || has_running_witness(participants, last_epoch)) {
@@ -148,7 +148,8 @@ bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_
           kMinRestartedWitnessCount &&
       std::ranges::none_of(participants, &Participant::is_removed) &&
       find_longest_log(participants, last_epoch).last_index >= known_commit_index;
-  const bool may_skip = count_fresh_witnesses(participants, last_epoch) >= kMinRestartedWitnessCount;
+  const bool may_skip =
+      count_fresh_witnesses(participants, last_epoch) >= kMinRestartedWitnessCount;
   const auto is_awaited = [may_skip](const Participant& participant) {
     return is_missing_member(participant) && !(may_skip && participant.is_skipped);
   };

@@ -103,8 +103,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   const ServerState& server = zone_.get_server(sender);
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
   // silent, and its live process is heard again.
-  if (heartbeat.incarnation() == server.previous_incarnation &&
-      !is_unreachable(server)) {
+  if (heartbeat.incarnation() == server.previous_incarnation && !is_unreachable(server)) {
     return reply;
   }
   if (heartbeat.has_small_requests()) {
@@ -277,11 +276,11 @@ void Leader::handle_tick() {
     verify_by_majority();
   }
   open_format_gate();
-  has_heard_all_servers_ = has_heard_all_servers_ ||
-                           std::ranges::none_of(zone_.health.get_servers(), [&](const auto& entry) {
-                             return is_unknown(entry.second) &&
-                                    entry.second.failure_time == kDistantPast;
-                           });
+  has_heard_all_servers_ =
+      has_heard_all_servers_ ||
+      std::ranges::none_of(zone_.health.get_servers(), [&](const auto& entry) {
+        return is_unknown(entry.second) && entry.second.failure_time == kDistantPast;
+      });
   // A change of a working chain would stall its I/O until the store commits again.
   // Planning waits for a backlog of stalls, but never so long that grants expire.
   if (is_scheduling() && !catalog_.is_commit_stalled() &&

@@ -62,8 +62,7 @@ void ServerMonitor::record_answer(const proto::Volume& volume, Duration latency)
   const TimePoint now = loop_.get_time();
   if (now - window_start_ > kMaxWindowDuration) {
     window_latencies_.clear();
-  } else if (now - window_start_ < kMinWindowDuration ||
-             window_request_count_ < kSampleSize) {
+  } else if (now - window_start_ < kMinWindowDuration || window_request_count_ < kSampleSize) {
     return;
   } else {
     window_latencies_.push_back(window_latency_);

@@ -293,8 +293,7 @@ MemberState get_member_state(const ChainTable& chains, const VolumeState& volume
     return MemberState::kLost;
   }
   if (!is_reachable(server)) {
-    return is_unknown(server) ? MemberState::kUnknown
-                                                 : MemberState::kUnreachable;
+    return is_unknown(server) ? MemberState::kUnknown : MemberState::kUnreachable;
   }
   const Epoch epoch = volume.record.volume().epoch();
   const ReplicaState* replica = find_replica(volume, server.id);

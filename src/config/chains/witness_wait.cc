@@ -84,7 +84,8 @@ WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volu
       survey.witnesses.push_back(server.id);
       survey.is_proven |= replica->active_epoch >= record.epoch();
       survey.is_stale &= replica->freshness == proto::STALE;
-      fresh_witness_count += replica->freshness == proto::FRESH && !replica->has_dropped_records ? 1 : 0;
+      fresh_witness_count +=
+          replica->freshness == proto::FRESH && !replica->has_dropped_records ? 1 : 0;
       last_index = std::max(last_index, replica->last_index);
     }
   }
@@ -144,8 +145,8 @@ Blocker describe_missing_witness(const ChainTable& chains, const VolumeState& vo
       survey.missing.push_back(participant.server);
     }
   }
-  survey.may_skip =
-      survey.is_proven && count_fresh_witnesses(participants, record.epoch()) >= kMinRestartedWitnessCount;
+  survey.may_skip = survey.is_proven && count_fresh_witnesses(participants, record.epoch()) >=
+                                            kMinRestartedWitnessCount;
   return describe_witness_wait(record, survey,
                                survey.is_proven ? "" : describe_incomplete_log(volume));
 }

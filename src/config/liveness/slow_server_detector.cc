@@ -216,7 +216,8 @@ void SlowServerDetector::update_tolerance() {
   const Duration previous = std::exchange(table_.tolerance, tolerance);
   if (tolerance > 2 * previous || previous > 2 * tolerance) {
     spdlog::info("a server is slow from lag={:.0f}ms", 1000 * to_seconds(tolerance));
-    table_.noise = std::min(table_.noise, tolerance);  // Observers limit a lag to a multiple of the tolerance.
+    table_.noise =
+        std::min(table_.noise, tolerance);  // Observers limit a lag to a multiple of the tolerance.
     table_.is_policy_outdated = true;
   }
 }
@@ -264,15 +265,16 @@ void SlowServerDetector::update_noise(const EvidenceMap& evidence) {
   }
   const TimePoint now = table_.get_time();
   table_.noise = from_seconds(to_seconds(table_.noise) *
-                        get_decay(now - std::exchange(noise_time_, now), kNoiseWindow));
+                              get_decay(now - std::exchange(noise_time_, now), kNoiseWindow));
   if (domain_lags.size() > max_slow_domain_count_) {
     std::vector<Duration> lags;
     for (const auto& [domain, lag] : domain_lags) {
       lags.push_back(lag);
     }
     std::ranges::sort(lags, std::greater());
-    table_.noise = std::clamp(lags[max_slow_domain_count_], table_.noise,
-                        std::max(table_.noise, kMaxThreshold * table_.failure_timeout / kUnusualLagFactor));
+    table_.noise = std::clamp(
+        lags[max_slow_domain_count_], table_.noise,
+        std::max(table_.noise, kMaxThreshold * table_.failure_timeout / kUnusualLagFactor));
   }
 }
 

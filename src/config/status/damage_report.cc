@@ -77,8 +77,7 @@ std::optional<Blocker> explain_damage(const ZoneView& zone, const VolumeState& v
   if (damage.members.empty()) {
     return std::nullopt;
   }
-  if (!damage.unavailable_blocks.empty() &&
-      is_reachable(zone.get_server(damage.unasked_server))) {
+  if (!damage.unavailable_blocks.empty() && is_reachable(zone.get_server(damage.unasked_server))) {
     return Blocker{fmt::format(
         "blocks are damaged on every readable copy ({}); their reads wait for the former copy on "
         "{}, whose disk fails reads, so check that disk and restart the server; replacing the "

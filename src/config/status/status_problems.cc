@@ -268,7 +268,8 @@ std::optional<Problem> find_outage(const ZoneView& zone, const VolumeState& volu
   if (blocker != zone.chains.blockers.end() &&
       (!blocker->second.command.empty() || find_rebuild_blocker(zone.chains, volume))) {
     problem.reason = blocker->second.reason;
-    problem.command = blocker->second.command.starts_with(kSkipCommand) ? make_skip_command(zone) : blocker->second.command;
+    problem.command = blocker->second.command.starts_with(kSkipCommand) ? make_skip_command(zone)
+                                                                        : blocker->second.command;
   } else if (has_copy) {
     problem.reason = blocker->second.reason + conditions;
     problem.command = "catena server add";

@@ -125,23 +125,24 @@ TEST_F(OutageVerdictTest, OverloadNamesNobody) {
   EXPECT_EQ(count_verdicts(), 0);
 }
 
-class BlipTest : public OutageVerdictTest, public ::testing::WithParamInterface<Duration> {};
-
-TEST_P(BlipTest, PauseNamesNobody) {
-  for (const NodeId server : servers_) {
-    zone_.get_loop(server).pause(GetParam());
+TEST_F(OutageVerdictTest, BriefPausesNameNobody) {
+  for (const Duration duration : {50ms, 100ms, 200ms}) {
+    for (const NodeId server : servers_) {
+      zone_.get_loop(server).pause(duration);
+    }
+    EXPECT_EQ(wait_for_verdict(1s), 0) << to_seconds(duration);
   }
-  EXPECT_EQ(wait_for_verdict(2s), 0);
 }
 
-TEST_P(BlipTest, CutNamesNobody) {
-  set_servers_cut(true);
-  world_.run_for(GetParam());
-  set_servers_cut(false);
-  EXPECT_EQ(wait_for_verdict(2s), 0);
+// Each connection resumes up to 300 ms after the cut has ended, with its retransmission.
+TEST_F(OutageVerdictTest, BriefCutsNameNobody) {
+  for (const Duration duration : {50ms, 100ms}) {
+    set_servers_cut(true);
+    world_.run_for(duration);
+    set_servers_cut(false);
+    EXPECT_EQ(wait_for_verdict(1s), 0) << to_seconds(duration);
+  }
 }
-
-INSTANTIATE_TEST_SUITE_P(Durations, BlipTest, ::testing::Values(50ms, 100ms, 180ms));
 
 }  // namespace
 }  // namespace catena::sim

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/catalog/volume_records.h"
 #include "sim/cluster/scenario_fixture.h"
 
 namespace catena::sim {
@@ -224,10 +225,10 @@ TEST_F(FreshnessTest, SkipResumesAWaitingVolumeAndEndsWhenTheServerReturns) {
   EXPECT_EQ(skip_servers({chain_[2]}).resumable_count(), 1);
   workload_->wait_until_idle("read after the skip", 1s);
   expect_every_write();
-  EXPECT_NE(find_retained(get_record(), chain_[2]), nullptr);
+  EXPECT_NE(config::find_retained(get_record(), chain_[2]), nullptr);
 
   start_servers_except({});
-  EXPECT_NE(find_member(get_record(), chain_[2]), nullptr);
+  EXPECT_NE(config::find_member(get_record(), chain_[2]), nullptr);
   EXPECT_FALSE(cluster_->get_metadata().get_servers().at(chain_[2]).is_skipped());
   EXPECT_EQ(get_cluster_status(*cluster_).recovery().new_copies_started(), 0);
 }

@@ -144,9 +144,10 @@ std::optional<Json> match_path(const ApiRoute& route, const std::vector<std::str
 
 Result<Json> parse_fields(const std::string& query, const std::string& body) {
   bool is_nested = false;
-  const auto skip_nested = [&](int depth, Json::parse_event_t, const Json&) {
-    is_nested = is_nested || depth > 1;
-    return depth <= 1;
+  const auto skip_nested = [&](int depth, Json::parse_event_t event, const Json&) {
+    const bool is_list_element = depth == 2 && event == Json::parse_event_t::value;
+    is_nested = is_nested || (depth > 1 && !is_list_element);
+    return !is_nested;
   };
   Json fields = body.empty() ? Json::object() : Json::parse(body, skip_nested, false);
   if (!fields.is_object() || is_nested) {

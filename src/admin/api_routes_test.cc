@@ -57,6 +57,8 @@ TEST(ApiRoutesTest, BadRequestNamesTheCause) {
       {{"POST", "/v1/volumes", {}, R"({"size_bytes": -1})"}, "-1"},
       {{"POST", "/v1/volumes", {}, R"({"size_bytes": 1.5})"}, "1.5"},
       {{"POST", "/v1/volumes", {}, "{"}, "JSON"},
+      {{"POST", "/v1/volumes", {}, R"({"name": ["a", "b"]})"}, "name"},
+      {{"POST", "/v1/servers/skip", {}, R"({"servers": [["storage-1"]]})"}, "JSON"},
       {{"POST",
         "/v1/volumes",
         {},

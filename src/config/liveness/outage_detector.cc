@@ -14,7 +14,7 @@ namespace {
 constexpr int kRegistrationTimeoutFactor = 3;  // In failure timeouts.
 constexpr int kPollTimeoutDivisor = 6;         // Of the failure timeout.
 // A repeated poll makes TCP resend a lost one before its retransmission timeout.
-constexpr int kPollsPerTimeout = 4;
+constexpr int kPollsPerTimeout = 5;
 
 // Returns the time since which servers in two domains have had no answer for the leader, after an
 // observer has lost them for `min_silence`. Returns kNever if there are none.
@@ -110,13 +110,14 @@ void OutageDetector::check_polls() {
     return;
   }
   ServerPointers servers;
-  TimePoint poll_time = start_time;  // Since then, each of `servers` has had a pending poll.
+  TimePoint poll_time =
+      start_time + poll_interval;  // Since then, each of `servers` has had a pending poll.
   for (auto& [id, server] : table_.servers) {
     if (is_unreachable(server) || server.heartbeat_time >= start_time) {
       continue;
     }
-    if (!is_poll_pending(server) ||
-        (now - server.last_poll_time >= poll_interval && now - server.poll_time < base_timeout)) {
+    if (!is_poll_pending(server) || (now - server.last_poll_time >= poll_interval &&
+                                     now - server.poll_time < 2 * base_timeout)) {
       table_.poll_server(server);
     }
     servers.push_back(&server);

@@ -122,6 +122,10 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
     // Its replicas are out of reach, but not lost.
     mark_unreachable(server, "its disk hangs");
   } else if (!server.is_registered) {
+    // A new leader cannot tell a restart from the end of a partition.
+    if (server.previous_incarnation == 0) {
+      hold_down_after_silence(table_, server);
+    }
     server.heartbeat_time = table_.get_time();
     if (is_new_process) {
       apply_event(table_, server, HealthEvent::kRestart);

@@ -16,22 +16,22 @@ def test_skip_resumes_volumes_with_two_members_and_lists_the_others(start_cluste
     assert cluster.wait_for_health()
     wait_for_stamps(cluster)
     servers = [f"storage-{number}" for number in range(1, 7)]
+    chains = {volume: set(cluster.get_chain(volume)) for volume in volumes}
+    missing_servers = {min(chains["v0"]), min(set(servers) - chains["v0"])}
     cluster.kill(*CONFIG_NODES, *servers, "gateway-1", "gateway-2")
-    cluster.start(*CONFIG_NODES, *servers[2:], "gateway-1")
+    cluster.start(*CONFIG_NODES, *(set(servers) - missing_servers), "gateway-1")
     require_status(cluster, lambda status: (status["servers"]["up"],
                                             status["servers"]["unreachable"]) == (4, 2),
                    "two servers are missing")
-    missing_counts = {volume: len(set(cluster.get_chain(volume)) & set(servers[:2]))
-                      for volume in volumes}
+    missing_counts = {volume: len(chain & missing_servers) for volume, chain in chains.items()}
     blocked_volumes = {volume for volume, count in missing_counts.items() if count == 2}
     resumable_volumes = [volume for volume, count in missing_counts.items() if count == 1]
-    assert resumable_volumes
 
-    command = "catena server skip storage-1 storage-2"
+    command = " ".join(["catena server skip", *sorted(missing_servers)])
     assert wait_until(lambda: command in cluster.run_process("status").stdout, HEAL_TIMEOUT)
     require_status(cluster, lambda status: status["volumes"]["unavailable"] ==
                    len(blocked_volumes) + len(resumable_volumes), "the volumes wait")
-    refusal = cluster.run_process("server", "skip", "storage-1", "storage-99")
+    refusal = cluster.run_process("server", "skip", *missing_servers, "storage-99")
     assert refusal.returncode != 0 and "storage-99" in refusal.stderr
     assert not any(server["skipped"] for server in cluster.run_json("server", "list"))
 
@@ -42,7 +42,7 @@ def test_skip_resumes_volumes_with_two_members_and_lists_the_others(start_cluste
         assert read_characters(cluster, volume) == "A" * BLOCK_COUNT
         fill_volume(cluster, volume, "B")
 
-    cluster.start(*servers[:2], "gateway-2")
+    cluster.start(*missing_servers, "gateway-2")
     for volume in volumes:
         character = "B" if volume in resumable_volumes else "A"
         assert read_characters(cluster, volume) == character * BLOCK_COUNT

@@ -15,6 +15,7 @@ constexpr int kRegistrationTimeoutFactor = 3;  // In failure timeouts.
 constexpr int kPollTimeoutDivisor = 6;         // Of the failure timeout.
 // A repeated poll makes TCP resend a lost one before its retransmission timeout.
 constexpr int kPollsPerTimeout = 5;
+constexpr std::size_t kSilentServersPerLateAnswer = 20;  // The fewest for a verdict.
 
 // Returns the time since which servers in two domains have had no answer for the leader, after an
 // observer has lost them for `min_silence`. Returns kNever if there are none.
@@ -35,10 +36,13 @@ TimePoint find_outage_start(const ServerTable& table, Duration min_silence) {
   return start_time;
 }
 
-// Returns the number of answers to polls that were pending at `time`.
-std::size_t count_answers_after(const ServerTable& table, TimePoint time) {
+Duration get_poll_timeout(const ServerTable& table) {
+  return table.options.failure_timeout / kPollTimeoutDivisor;
+}
+
+std::size_t count_late_answers_after(const ServerTable& table, TimePoint time) {
   return std::ranges::count_if(table.servers | std::views::values, [&](const ServerState& server) {
-    return server.poll_time < time && time < server.poll_answer_time && !is_poll_pending(server);
+    return server.late_answer_time > time;
   });
 }
 
@@ -55,9 +59,17 @@ void OutageDetector::handle_report(const proto::HealthReport& report) {
     }
     ServerState& server = *entry->second;
     server.observed_silence = std::max(server.observed_silence, silence);
-    if (!is_poll_pending(server)) {
+    if (!server.is_poll_pending) {
       table_.poll_server(server);
     }
+  }
+}
+
+void OutageDetector::record_heartbeat(ServerState& server) const {
+  server.observed_silence = 0ns;
+  if (std::exchange(server.is_poll_pending, false) && !is_unreachable(server) &&
+      table_.get_time() - server.poll_time > get_poll_timeout(table_) / 2) {
+    server.late_answer_time = table_.get_time();
   }
 }
 
@@ -104,7 +116,7 @@ void OutageDetector::check_polls() {
     previous_noise_ = table_.noise;
     return;
   }
-  const Duration base_timeout = table_.options.failure_timeout / kPollTimeoutDivisor;
+  const Duration base_timeout = get_poll_timeout(table_);
   const Duration poll_interval = base_timeout / kPollsPerTimeout;
   if (now - start_time < poll_interval) {
     return;
@@ -116,17 +128,18 @@ void OutageDetector::check_polls() {
     if (is_unreachable(server) || server.heartbeat_time >= start_time) {
       continue;
     }
-    if (!is_poll_pending(server) || (now - server.last_poll_time >= poll_interval &&
-                                     now - server.poll_time < 2 * base_timeout)) {
+    if (!server.is_poll_pending || (now - server.last_poll_time >= poll_interval &&
+                                    now - server.poll_time < 2 * base_timeout)) {
       table_.poll_server(server);
     }
     servers.push_back(&server);
     poll_time = std::max(poll_time, server.poll_time);
   }
-  // An overload delays the answers by any amount, so they still arrive. An outage leaves a gap.
+  // In an overload, and after a blip, answers still arrive. An outage leaves a gap.
   const Duration wait = now - poll_time;
   if (wait < base_timeout + table_.failure_timeout - table_.options.failure_timeout ||
-      kPollsPerTimeout * count_answers_after(table_, now - (wait / 2)) >= servers.size() ||
+      kSilentServersPerLateAnswer * count_late_answers_after(table_, now - (wait / 2)) >=
+          servers.size() ||
       find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever) {
     return;
   }

@@ -18,6 +18,7 @@ class OutageDetector {
   explicit OutageDetector(ServerTable& table) : table_(table) {}
 
   void handle_report(const proto::HealthReport& report);
+  void record_heartbeat(ServerState& server) const;
   // Call it periodically.
   void check_servers();
   // Returns whether the heartbeats of `server` have timed out at `time`.

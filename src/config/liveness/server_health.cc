@@ -116,8 +116,7 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
   slow_server_detector_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
-  server.observed_silence = 0ns;
-  server.poll_answer_time = std::min(server.poll_answer_time, table_.get_time());
+  outage_detector_.record_heartbeat(server);
   if (server.heartbeat.is_disk_hung()) {
     // Its replicas are out of reach, but not lost.
     mark_unreachable(server, "its disk hangs");

@@ -57,7 +57,8 @@ struct ServerState {
   Duration observed_silence{0};  // The longest reported one that began after `heartbeat_time`.
   TimePoint poll_time = kDistantPast;  // Of the first poll after a heartbeat.
   TimePoint last_poll_time = kDistantPast;
-  TimePoint poll_answer_time = kDistantPast;  // kNever while the poll is pending.
+  TimePoint late_answer_time = kDistantPast;
+  bool is_poll_pending = false;
 
   // See slow_server_detector.h.
   Duration lag{0};
@@ -105,8 +106,6 @@ inline bool is_suspected(const ServerState& server) {
 inline bool is_held_down(const ServerState& server) {
   return server.state == HealthState::kHeldDown || server.state == HealthState::kSlow;
 }
-
-inline bool is_poll_pending(const ServerState& server) { return server.poll_answer_time == kNever; }
 
 // Returns whether the leader can send `server` commands and expect reports.
 inline bool is_commandable(const ServerState& server) {

@@ -7,9 +7,8 @@ namespace catena::config {
 // The server answers the policy with a heartbeat, and takes its content from the reply to that.
 void ServerTable::poll_server(ServerState& server) {
   server.last_poll_time = get_time();
-  if (!is_poll_pending(server)) {
+  if (!std::exchange(server.is_poll_pending, true)) {
     server.poll_time = server.last_poll_time;
-    server.poll_answer_time = kNever;
   }
   proto::HealthPolicy policy;
   policy.set_term(catalog.term);

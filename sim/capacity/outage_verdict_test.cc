@@ -67,6 +67,30 @@ TEST_F(OutageVerdictTest, OneVerdictNamesEveryLostServer) {
   EXPECT_EQ(wait_for_verdict(320ms), kLostCount);
 }
 
+TEST_F(OutageVerdictTest, VerdictAwaitsTheEndOfAFaultThatSpreads) {
+  servers_ = zone_.list_nodes(Role::kStorage);
+  servers_.resize(kServerCount - kLostCount);
+  for (const NodeId server : servers_) {
+    set_cut(server, true);
+    EXPECT_EQ(wait_for_verdict(30ms), 0);
+  }
+  EXPECT_EQ(wait_for_verdict(320ms), servers_.size());
+}
+
+TEST_F(OutageVerdictTest, EndOfALongCutCausesNoElection) {
+  const NodeId leader = get_leader();
+  set_servers_cut(true);
+  for (const NodeId server : servers_) {
+    zone_.get_network().partition(server, leader);
+  }
+  world_.run_for(10s);
+  set_servers_cut(false);
+  world_.run_for(2500ms);  // The connections to the leader are the last to leave their backoff.
+  zone_.get_network().heal();
+  world_.run_for(3s);
+  EXPECT_EQ(get_leader(), leader);
+}
+
 TEST_F(OutageVerdictTest, MajorityOfTheServersCanBeLost) {
   servers_ = zone_.list_nodes(Role::kStorage);
   servers_.resize(kServerCount - kLostCount);

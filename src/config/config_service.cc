@@ -450,11 +450,15 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     reachability_.fill_peer_status(status_, now);
     send_peer_status(status_);
     probe_leader();
+    // A busy leader has yet to read what the followers have heard, and a successor would be busier.
+    if (!leader_ || leader_->get_own_delay() > ReachabilityMonitor::kCheckInterval) {
+      return;
+    }
     const bool expects_peers = !options_.peers.empty() && !committed_.get_servers().empty();
     const auto is_silent = [this](NodeId server) { return leader_->is_silent(server); };
-    if (leader_ && reachability_.should_yield(expects_peers, now)) {
+    if (reachability_.should_yield(expects_peers, now)) {
       yield_leadership(fmt::format("it hears only server_count={}", status_.heard_server_count()));
-    } else if (leader_ && reachability_.should_yield_for_links(is_silent, now)) {
+    } else if (reachability_.should_yield_for_links(is_silent, now)) {
       yield_leadership("it loses large packets, or only another replica hears a stalled server");
     }
   }

@@ -55,6 +55,7 @@ class Leader {
   // See ConfigService::is_store_unchecked.
   [[nodiscard]] bool is_store_unchecked() const;
   [[nodiscard]] bool is_backlogged() const { return zone_.chains.queue.is_backlogged(); }
+  [[nodiscard]] Duration get_own_delay() const { return zone_.health.get_own_delay(); }
   // Returns whether the heartbeats of `server` have timed out.
   [[nodiscard]] bool is_silent(NodeId server) const {
     const ServerState* state = zone_.health.find_server(server);

@@ -12,7 +12,8 @@ namespace catena {
 namespace {
 
 constexpr Duration kSilenceTimeout = 1s;
-constexpr double kRoundsPerSecond = 50;
+// A slow zone has longer ticks, and so fewer probes, although more of its requests are late.
+constexpr int kTicksPerRound = 2;
 constexpr double kRoundBurst = 16;
 // An answer after this fraction of the tolerance starts a round, once in kSampleSize requests.
 constexpr int kLateAnswerDivisor = 8;
@@ -26,6 +27,10 @@ constexpr std::uint64_t kSampleSize = 200;  // The fewest requests of a window.
 constexpr std::size_t kMinWindowCount = 3;
 constexpr std::size_t kMaxWindowCount = 15;
 
+double get_round_rate(const PeerMonitor& peers) {
+  return 1 / to_seconds(kTicksPerRound * peers.get_tick_interval());
+}
+
 }  // namespace
 
 ServerMonitor::ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor::Reporter reporter)
@@ -36,7 +41,7 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor:
                report.set_usual_latency_ns(get_usual_latency().count());
                reporter(std::move(report));
              }),
-      round_tokens_(kRoundsPerSecond, kRoundBurst, loop.get_time()),
+      round_tokens_(get_round_rate(peers_), kRoundBurst, loop.get_time()),
       policy_time_(loop.get_time()),
       window_start_(loop.get_time()) {
   round_tokens_.fill();
@@ -45,6 +50,7 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor:
 void ServerMonitor::set_policy(const proto::HealthPolicy& policy) {
   peers_.set_policy(policy);
   policy_time_ = loop_.get_time();
+  round_tokens_.set_rate(get_round_rate(peers_), kRoundBurst, policy_time_);
   slow_servers_.clear();
   for (const std::uint32_t server : policy.slow_servers()) {
     slow_servers_.push_back(NodeId{server});

@@ -12,5 +12,7 @@ inline constexpr Duration kHealthReportInterval = 250ms;
 inline constexpr Duration kEvidenceLifetime = 1s;
 // A gateway and the leader discard each other's last health message after this long.
 inline constexpr Duration kHealthPolicyLifetime = 3s;
+// A connection whose packets are lost backs off until it times out, and its successor then does.
+inline constexpr Duration kMaxConnectionBackoff = 3s;
 
 }  // namespace catena

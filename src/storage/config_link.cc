@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "health/report_timing.h"
 #include "wire/codec.h"
 
 namespace catena {
@@ -39,6 +40,10 @@ ConfigLink::ConfigLink(EventLoop& loop, Transport& transport, const StorageOptio
 }
 
 void ConfigLink::handle_heartbeat_reply(NodeId sender, const proto::HeartbeatReply& reply) {
+  if (is_isolated()) {
+    isolation_end_time_ = loop_.get_time();
+  }
+  reply_time_ = loop_.get_time();
   if (!reply.is_leader()) {
     if (sender == leader_ && has_leader()) {
       leader_deadline_ = TimePoint::min();
@@ -125,6 +130,10 @@ void ConfigLink::send_to_leader(MessageType type, const google::protobuf::Messag
 
 bool ConfigLink::has_leader() const { return loop_.get_time() < leader_deadline_; }
 
+bool ConfigLink::is_isolated() const {
+  return loop_.get_time() - reply_time_ > 2 * kHeartbeatsPerTimeout * heartbeat_interval_;
+}
+
 void ConfigLink::schedule_heartbeat(Duration delay) {
   heartbeat_timer_.start(delay, [this, due_time = loop_.get_time() + delay] {
     response_delay_ = std::max(response_delay_, loop_.get_time() - due_time);
@@ -147,6 +156,11 @@ proto::Heartbeat ConfigLink::make_heartbeat() {
   heartbeat.set_clock_ns(loop_.get_time().time_since_epoch().count());
   heartbeat.set_response_delay_ns(std::exchange(response_delay_, 0ns).count());
   listener_.fill_heartbeat(heartbeat);
+  // A stall that only a follower hears of makes the leader yield. But after a partition the
+  // connection to the leader may merely be the last to recover.
+  if (is_isolated() || loop_.get_time() < isolation_end_time_ + kMaxConnectionBackoff) {
+    heartbeat.clear_stalled_volume_count();
+  }
   return heartbeat;
 }
 

@@ -46,6 +46,8 @@ class ConfigLink {
   [[nodiscard]] bool is_leader_backlogged() const { return is_leader_backlogged_ && has_leader(); }
 
  private:
+  // Returns whether no config replica has answered for a while.
+  [[nodiscard]] bool is_isolated() const;
   void schedule_heartbeat(Duration delay);
   void schedule_registration(Duration delay);
   [[nodiscard]] proto::Heartbeat make_heartbeat();
@@ -60,6 +62,8 @@ class ConfigLink {
   NodeId leader_ = NodeId::kNone;
   std::uint64_t leader_term_ = 0;
   TimePoint leader_deadline_ = TimePoint::min();
+  TimePoint reply_time_ = loop_.get_time();  // Of any replica.
+  TimePoint isolation_end_time_ = TimePoint::min();
   Duration response_delay_ = 0ns;  // Since the last heartbeat.
   bool is_leader_backlogged_ = false;
   TimePoint next_early_heartbeat_time_ = TimePoint::min();

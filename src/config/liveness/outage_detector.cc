@@ -15,7 +15,8 @@ constexpr int kRegistrationTimeoutFactor = 3;  // In failure timeouts.
 constexpr int kPollTimeoutDivisor = 6;         // Of the failure timeout.
 // A repeated poll makes TCP resend a lost one before its retransmission timeout.
 constexpr int kPollsPerTimeout = 5;
-constexpr std::size_t kSilentServersPerLateAnswer = 20;  // The fewest for a verdict.
+// A verdict ignores one late answer, or one late loss, for this many silent servers.
+constexpr std::size_t kServersPerOutlier = 20;
 
 // Returns the time since which servers in two domains have had no answer for the leader, after an
 // observer has lost them for `min_silence`. Returns kNever if there are none.
@@ -34,6 +35,20 @@ TimePoint find_outage_start(const ServerTable& table, Duration min_silence) {
     }
   }
   return start_time;
+}
+
+// A fault may reach its servers one after the other. Returns the time by which observers had lost
+// nearly all of those that are lost now, and have not answered a poll from before `poll_deadline`.
+TimePoint find_last_loss(const ServerTable& table, TimePoint poll_deadline) {
+  std::vector<TimePoint> times;
+  for (const auto& [id, server] : table.servers) {
+    if (!is_unreachable(server) && server.observed_silence > 0ns &&
+        server.poll_time <= poll_deadline) {
+      times.push_back(server.poll_time);
+    }
+  }
+  std::ranges::sort(times, std::greater());
+  return times.at(times.size() / kServersPerOutlier);
 }
 
 Duration get_poll_timeout(const ServerTable& table) {
@@ -121,11 +136,12 @@ void OutageDetector::check_polls() {
   if (now - start_time < poll_interval) {
     return;
   }
+  const TimePoint loss_time = find_last_loss(table_, now - poll_interval);
   ServerPointers servers;
   TimePoint poll_time =
       start_time + poll_interval;  // Since then, each of `servers` has had a pending poll.
   for (auto& [id, server] : table_.servers) {
-    if (is_unreachable(server) || server.heartbeat_time >= start_time) {
+    if (is_unreachable(server) || server.heartbeat_time >= std::max(start_time, loss_time)) {
       continue;
     }
     if (!server.is_poll_pending || (now - server.last_poll_time >= poll_interval &&
@@ -138,8 +154,7 @@ void OutageDetector::check_polls() {
   // In an overload, and after a blip, answers still arrive. An outage leaves a gap.
   const Duration wait = now - poll_time;
   if (wait < base_timeout + table_.failure_timeout - table_.options.failure_timeout ||
-      kSilentServersPerLateAnswer * count_late_answers_after(table_, now - (wait / 2)) >=
-          servers.size() ||
+      kServersPerOutlier * count_late_answers_after(table_, now - (wait / 2)) >= servers.size() ||
       find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever) {
     return;
   }

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "config/liveness/health_machine.h"
+#include "health/report_timing.h"
 
 namespace catena::config {
 namespace {
@@ -15,8 +16,6 @@ constexpr double kMaxPenalty = 64;  // Failures alone reach half of it.
 constexpr Duration kPenaltyWindow = 180s;
 // Of timely probes, before a slow server returns. In a longer one, any server has a late probe.
 constexpr Duration kMaxTestDuration = 4s;
-// A connection whose packets are lost backs off until it times out, and its successor then does.
-constexpr Duration kMaxConnectionBackoff = 3s;
 
 void extend_hold_down(const ServerTable& table, ServerState& server,
                       Duration limit = Duration::max()) {

@@ -50,6 +50,8 @@ class ServerHealth {
   [[nodiscard]] const ServerState* find_server(NodeId id) const;
   // Returns the configured one plus the leader's own delays.
   [[nodiscard]] Duration get_failure_timeout() const { return table_.failure_timeout; }
+  // Returns the decaying peak of how late the leader has been.
+  [[nodiscard]] Duration get_own_delay() const { return recent_delay_; }
   [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const {
     return outage_detector_.is_silent(server, time);
   }

@@ -178,3 +178,9 @@ The same reader compared the diffs of the system tests, the simulator's scenario
 | After a salvage or an accepted loss, a new client reads | Stricter: the earlier client must get `EIO`. |
 | `DeleteOrderTest`, one `SpaceReserveTest` and the rollback after a restart have other delays or timeouts | They change the setup, and no assertion. |
 | `test_format_gate.py` deletes a gateway's `clients` file before it starts 0.2.1 there | That release cannot read the file. The test is about its refusal by the config service. |
+
+## The advice after a power loss
+
+| Change | Verdict |
+|---|---|
+| Two tests of `rollback_test.cc` and one of `test_old_disks.py` expect the advice `server skip` instead of `server remove` | The product's advice has changed. They still compare the whole command, and their assertions on the removal are unchanged. |

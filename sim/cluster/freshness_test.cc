@@ -76,10 +76,10 @@ class FreshnessTest : public ScenarioTest {
     return execute_admin_request(*cluster_, parse_admin_request(text)).value().skipped();
   }
 
-  // Returns whether the first read of a restarted guest finishes within `timeout`.
-  bool try_read(Duration timeout) {
+  // Returns whether a restarted guest finishes its first requests within `timeout`.
+  bool try_requests(Duration timeout) {
     cluster_->start_node(kFirstGateway);
-    get_guest().read(kFirstBlock);
+    get_guest().queue_operations(4);
     return world_.run_until([this] { return workload_->is_idle(); }, timeout);
   }
 
@@ -220,10 +220,10 @@ TEST_F(FreshnessTest, SkipResumesAWaitingVolumeAndEndsWhenTheServerReturns) {
   start_chain();
   write_and_lose_power(0);
   start_servers_except({chain_[2]});
-  EXPECT_FALSE(try_read(10s));
+  EXPECT_FALSE(try_requests(10s));
   EXPECT_EQ(explain_volume().command(), fmt::format("catena server skip {}", chain_[2]));
   EXPECT_EQ(skip_servers({chain_[2]}).resumable_count(), 1);
-  workload_->wait_until_idle("read after the skip", 1s);
+  workload_->wait_until_idle("requests after the skip", 1s);
   expect_every_write();
   EXPECT_NE(config::find_retained(get_record(), chain_[2]), nullptr);
 
@@ -242,7 +242,7 @@ TEST_F(FreshnessTest, SkipOfAnIdleVolumeOutlastsAnElection) {
   cluster_->get_metadata_cluster().depose_leader();
   world_.run_for(10s);
   EXPECT_EQ(get_cluster_status(*cluster_).volumes().unavailable(), 0);
-  EXPECT_TRUE(try_read(5s));
+  EXPECT_TRUE(try_requests(5s));
   expect_every_write();
 }
 
@@ -250,7 +250,7 @@ TEST_F(FreshnessTest, SkipListsAVolumeWithOneFreshWitness) {
   start_chain();
   write_and_lose_power(1);
   start_servers_except({chain_[2]});
-  EXPECT_FALSE(try_read(10s));
+  EXPECT_FALSE(try_requests(10s));
   const admin::SkipReport report = skip_servers({chain_[2]});
   EXPECT_EQ(report.resumable_count(), 0);
   ASSERT_EQ(report.blocked_volumes_size(), 1);
@@ -262,13 +262,13 @@ TEST_F(FreshnessTest, SkipListsAVolumeWithOneFreshWitness) {
 }
 
 TEST_F(FreshnessTest, SkipOfAnotherServerResumesNothing) {
-  start_chain();
+  start_chain({.server_count = 6});
   write_and_lose_power(0);
   std::vector<NodeId> others = cluster_->list_nodes(Role::kStorage);
   std::erase_if(others, [this](NodeId server) { return std::ranges::count(chain_, server) != 0; });
   start_servers_except({others[0], chain_[1]});
   EXPECT_EQ(skip_servers({others[0], chain_[0]}).blocked_count(), 1);
-  EXPECT_FALSE(try_read(30s));
+  EXPECT_FALSE(try_requests(30s));
 }
 
 TEST_F(FreshnessTest, SkipDelayResumesAVolumeWithoutAnOperator) {
@@ -276,8 +276,8 @@ TEST_F(FreshnessTest, SkipDelayResumesAVolumeWithoutAnOperator) {
   EXPECT_EQ(execute_request("set_setting { key: 'recovery.skip_delay' value: '40s' }"), "");
   write_and_lose_power(0);
   start_servers_except({chain_[1]});
-  EXPECT_FALSE(try_read(15s));
-  workload_->wait_until_idle("read after skip_delay", 15s);
+  EXPECT_FALSE(try_requests(15s));
+  workload_->wait_until_idle("requests after skip_delay", 15s);
   expect_every_write();
 }
 

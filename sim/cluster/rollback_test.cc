@@ -79,7 +79,7 @@ TEST_F(RollbackTest, TwoOldDisksWaitForTheThirdMember) {
   const std::vector<NodeId> chain = lose_power_with_old_disks(2);
   start_servers_except(chain[2]);
   expect_read_to_wait(60s);
-  EXPECT_EQ(explain_volume().command(), fmt::format("catena server remove {}", chain[2]));
+  EXPECT_EQ(explain_volume().command(), fmt::format("catena server skip {}", chain[2]));
 
   start_servers();
   check_healing();

@@ -18,7 +18,9 @@ void skip_server(const AdminContext& context, NodeId server) {
   spdlog::warn("volumes with two fresh witnesses no longer wait for {}", server);
   context.catalog.change_server(server,
                                 [](proto::ServerRecord& record) { record.set_is_skipped(true); });
-  context.chains.handle_server_skip(server);
+  if (is_skipped(context.zone.get_server(server))) {
+    context.chains.handle_server_skip(server);
+  }
 }
 
 admin::SkipReport make_report(const ZoneView& zone, const absl::btree_set<NodeId>& servers) {

@@ -22,6 +22,8 @@ void fill_fields(google::protobuf::Message& message) {
       reflection.SetUInt64(&message, field, std::numeric_limits<std::uint64_t>::max() - index);
     } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_BOOL) {
       reflection.SetBool(&message, field, true);
+    } else if (field->is_repeated()) {
+      reflection.AddString(&message, field, "../a b?c=d&e%2F\"\né" + field->name());
     } else {
       reflection.SetString(&message, field, "../a b?c=d&e%2F\"\né" + field->name());
     }
@@ -55,6 +57,8 @@ TEST(ApiRoutesTest, BadRequestNamesTheCause) {
       {{"POST", "/v1/volumes", {}, R"({"size_bytes": -1})"}, "-1"},
       {{"POST", "/v1/volumes", {}, R"({"size_bytes": 1.5})"}, "1.5"},
       {{"POST", "/v1/volumes", {}, "{"}, "JSON"},
+      {{"POST", "/v1/volumes", {}, R"({"name": ["a", "b"]})"}, "name"},
+      {{"POST", "/v1/servers/skip", {}, R"({"servers": [["storage-1"]]})"}, "JSON"},
       {{"POST",
         "/v1/volumes",
         {},

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "config/api/server_skip.h"
 #include "config/rebuild/missed_specs.h"
 
 namespace catena::config {
@@ -16,6 +17,7 @@ constexpr Duration kSmallRequestWindow = 400ms;  // More than a heartbeat interv
 constexpr Duration kRollbackDetectionTime = 3s;
 constexpr Duration kMaxScheduleDelay = 250ms;
 constexpr Duration kAnnouncementInterval = 1s;
+constexpr Duration kSkipCheckInterval = 1s;
 
 }  // namespace
 
@@ -30,6 +32,8 @@ Leader::Leader(const ReplicaContext& context, Host& host)
       tick_task_(context.loop, kScheduleInterval, [this] { handle_tick(); }),
       announcement_task_(context.loop, kAnnouncementInterval,
                          [this] { components_.commands.announce_revision(); }),
+      skip_task_(context.loop, kSkipCheckInterval,
+                 [this] { skip_overdue_servers(components_.admin_context); }),
       stamp_task_(context.loop, StampTable::kTickInterval, [this] {
         components_.stamps.start_tick(zone_.get_time());
         commit_stamps();
@@ -99,8 +103,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   const ServerState& server = zone_.get_server(sender);
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
   // silent, and its live process is heard again.
-  if (heartbeat.incarnation() == server.previous_incarnation &&
-      server.liveness != Liveness::kUnreachable) {
+  if (heartbeat.incarnation() == server.previous_incarnation && !is_unreachable(server)) {
     return reply;
   }
   if (heartbeat.has_small_requests()) {
@@ -273,11 +276,11 @@ void Leader::handle_tick() {
     verify_by_majority();
   }
   open_format_gate();
-  has_heard_all_servers_ = has_heard_all_servers_ ||
-                           std::ranges::none_of(zone_.health.get_servers(), [&](const auto& entry) {
-                             return entry.second.liveness == Liveness::kUnknown &&
-                                    entry.second.failure_time == kDistantPast;
-                           });
+  has_heard_all_servers_ =
+      has_heard_all_servers_ ||
+      std::ranges::none_of(zone_.health.get_servers(), [&](const auto& entry) {
+        return is_unknown(entry.second) && entry.second.failure_time == kDistantPast;
+      });
   // A change of a working chain would stall its I/O until the store commits again.
   // Planning waits for a backlog of stalls, but never so long that grants expire.
   if (is_scheduling() && !catalog_.is_commit_stalled() &&

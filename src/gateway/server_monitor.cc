@@ -5,27 +5,31 @@
 
 #include "base/median.h"
 #include "health/probe_messages.h"
+#include "health/report_timing.h"
 #include "wire/message_type.h"
 
 namespace catena {
 namespace {
 
 constexpr Duration kSilenceTimeout = 1s;
-constexpr Duration kPolicyLifetime = 3s;
-constexpr double kRoundsPerSecond = 50;
+// A slow zone has longer ticks, and so fewer probes, although more of its requests are late.
+constexpr int kTicksPerRound = 2;
 constexpr double kRoundBurst = 16;
-// An answer after this fraction of the tolerance starts a round, once in so many requests.
+// An answer after this fraction of the tolerance starts a round, once in kSampleSize requests.
 constexpr int kLateAnswerDivisor = 8;
-constexpr std::uint64_t kRequestsPerRound = 200;
 constexpr Duration kTransferLatencyMemory = 10s;
 
 // The usual latency is the median of the longest latencies of several windows, so a fault that is
 // detected within seconds does not raise it.
 constexpr Duration kMinWindowDuration = 500ms;
 constexpr Duration kMaxWindowDuration = 1500ms;
-constexpr std::uint64_t kMinWindowRequestCount = 200;
+constexpr std::uint64_t kSampleSize = 200;  // The fewest requests of a window.
 constexpr std::size_t kMinWindowCount = 3;
 constexpr std::size_t kMaxWindowCount = 15;
+
+double get_round_rate(const PeerMonitor& peers) {
+  return 1 / to_seconds(kTicksPerRound * peers.get_tick_interval());
+}
 
 }  // namespace
 
@@ -37,7 +41,7 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor:
                report.set_usual_latency_ns(get_usual_latency().count());
                reporter(std::move(report));
              }),
-      round_tokens_(kRoundsPerSecond, kRoundBurst, loop.get_time()),
+      round_tokens_(get_round_rate(peers_), kRoundBurst, loop.get_time()),
       policy_time_(loop.get_time()),
       window_start_(loop.get_time()) {
   round_tokens_.fill();
@@ -46,14 +50,16 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor:
 void ServerMonitor::set_policy(const proto::HealthPolicy& policy) {
   peers_.set_policy(policy);
   policy_time_ = loop_.get_time();
+  round_tokens_.set_rate(get_round_rate(peers_), kRoundBurst, policy_time_);
   slow_servers_.clear();
   for (const std::uint32_t server : policy.slow_servers()) {
     slow_servers_.push_back(NodeId{server});
   }
+  std::ranges::sort(slow_servers_);
 }
 
 void ServerMonitor::record_answer(const proto::Volume& volume, Duration latency) {
-  if (++unprobed_request_count_ >= kRequestsPerRound &&
+  if (++unprobed_request_count_ >= kSampleSize &&
       latency >= peers_.get_tolerance() / kLateAnswerDivisor) {
     probe_chain(volume);
   }
@@ -62,8 +68,7 @@ void ServerMonitor::record_answer(const proto::Volume& volume, Duration latency)
   const TimePoint now = loop_.get_time();
   if (now - window_start_ > kMaxWindowDuration) {
     window_latencies_.clear();
-  } else if (now - window_start_ < kMinWindowDuration ||
-             window_request_count_ < kMinWindowRequestCount) {
+  } else if (now - window_start_ < kMinWindowDuration || window_request_count_ < kSampleSize) {
     return;
   } else {
     window_latencies_.push_back(window_latency_);
@@ -119,8 +124,8 @@ bool ServerMonitor::is_unreachable(NodeId server) {
 }
 
 bool ServerMonitor::is_slow(NodeId server) const {
-  return std::ranges::count(slow_servers_, server) != 0 &&
-         loop_.get_time() - policy_time_ < kPolicyLifetime;
+  return std::ranges::binary_search(slow_servers_, server) &&
+         loop_.get_time() - policy_time_ < kHealthPolicyLifetime;
 }
 
 }  // namespace catena

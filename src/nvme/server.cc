@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "base/probe.h"
+#include "gateway/export_identity.h"
 #include "wire/nvme_export.h"
 
 namespace catena::nvme {
@@ -11,20 +12,11 @@ namespace {
 constexpr std::size_t kMaxHandshakeCount = 4096;
 constexpr std::uint16_t kMaxControllerId = 0xffef;
 
-// An export is one client from its creation to its deletion.
-proto::ClientIdentity make_identity(VolumeId volume, const proto::NvmeExport& nvme_export) {
-  proto::ClientIdentity identity;
-  identity.set_program("nvme-" + format_uuid(nvme_export.uuid()));
-  identity.set_process(identity.program());
-  identity.set_process_id(kExportProcessBit | nvme_export.number());
-  identity.set_pinned_volume_id(volume);
-  identity.set_has_handover(nvme_export.has_handover());
-  identity.set_description(
-      fmt::format("NVMe export {} for {}", nvme_export.number(), nvme_export.host()));
+// Returns the seconds from this host's boot to the export's creation, or 0 if that was earlier.
+double get_start_time(const proto::NvmeExport& nvme_export) {
   const double age =
       to_seconds(std::chrono::system_clock::now().time_since_epoch()) - nvme_export.creation_time();
-  identity.set_start_time(std::max(to_seconds(BootClock::now().time_since_epoch()) - age, 0.0));
-  return identity;
+  return std::max(to_seconds(BootClock::now().time_since_epoch()) - age, 0.0);
 }
 
 std::string describe_unknown_subsystem(const ConnectRequest& request) {
@@ -136,7 +128,7 @@ void Server::create_controller(Handshake& handshake, const ConnectRequest& reque
   }
   std::unique_ptr<Attachment> attachment =
       context_.memory_budget.has_connection_capacity(volume.id(), volume.tenant())
-          ? directory_.attach_volume(volume.id(), make_identity(volume.id(), *nvme_export))
+          ? directory_.attach_volume(volume.id(), make_export_identity(volume.id(), *nvme_export, get_start_time(*nvme_export)))
           : nullptr;
   if (attachment == nullptr) {
     handshake.refuse(StatusCode::kControllerBusy,

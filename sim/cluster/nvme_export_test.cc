@@ -43,14 +43,16 @@ class NvmeExportTest : public ScenarioTest {
   }
 
   Host& create_export(NodeId gateway, bool has_handover) {
-    const auto response = execute_request(fmt::format(
-        "create_nvme_export {{ name: 'v' host: 'h{}' handover: {} }}", hosts_.size(), has_handover));
+    const auto response =
+        execute_request(fmt::format("create_nvme_export {{ name: 'v' host: 'h{}' handover: {} }}",
+                                    hosts_.size(), has_handover));
     const proto::NvmeExport* entry = find_export(get_spec(), response->nvme_export().number());
     return hosts_.emplace_back(gateway, make_export_identity(1, *entry, /*start_time=*/1e9));
   }
 
   void delete_export(std::size_t index) {
-    ASSERT_TRUE(execute_request(fmt::format("delete_nvme_export {{ name: 'v' host: 'h{}' }}", index)));
+    ASSERT_TRUE(
+        execute_request(fmt::format("delete_nvme_export {{ name: 'v' host: 'h{}' }}", index)));
   }
 
   void connect(Host& host) {
@@ -66,8 +68,9 @@ class NvmeExportTest : public ScenarioTest {
   }
 
   // Runs `inject_fault` while the write is in progress, and resends it after a lost connection.
-  std::optional<IoStatus> write_block(Host& host, char fill, Duration timeout = kIoTimeout,
-                                      const std::function<void()>& inject_fault = [] {}) {
+  std::optional<IoStatus> write_block(
+      Host& host, char fill, Duration timeout = kIoTimeout,
+      const std::function<void()>& inject_fault = [] {}) {
     connect(host);
     const auto status = std::make_shared<std::optional<IoStatus>>();
     host.attachment->write(0, Buffer::copy_from(to_bytes(std::string(kBlockSize, fill))),
@@ -136,7 +139,7 @@ TEST_F(NvmeExportTest, DeletedExportCannotAcquireThroughAGatewayThatLacksTheConf
   Host& host = create_export(kFirstGateway, true);
   ASSERT_EQ(write_block(host, 'a'), IoStatus::kOk);
   for (const NodeId replica : cluster_->list_nodes(Role::kConfig)) {
-    cluster_->get_network().cut_link(kFirstGateway, replica);
+    cluster_->get_network().partition(kFirstGateway, replica);
   }
   delete_export(0);
   EXPECT_EQ(write_block(host, 'b'), IoStatus::kReadOnly);

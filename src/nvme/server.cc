@@ -128,7 +128,9 @@ void Server::create_controller(Handshake& handshake, const ConnectRequest& reque
   }
   std::unique_ptr<Attachment> attachment =
       context_.memory_budget.has_connection_capacity(volume.id(), volume.tenant())
-          ? directory_.attach_volume(volume.id(), make_export_identity(volume.id(), *nvme_export, get_start_time(*nvme_export)))
+          ? directory_.attach_volume(
+                volume.id(),
+                make_export_identity(volume.id(), *nvme_export, get_start_time(*nvme_export)))
           : nullptr;
   if (attachment == nullptr) {
     handshake.refuse(StatusCode::kControllerBusy,

@@ -103,6 +103,7 @@ Measurements and reviews of the whole system.
 - [separate-machines](reports/separate-machines.md): From one machine to the full zone
 - [slow-servers-in-two-releases](reports/slow-servers-in-two-releases.md): Slow and dead servers in 0.1.0 and 0.2.0
 - [store-real-size](reports/store-real-size.md): The store at real size
+- [where-the-time-goes](reports/where-the-time-goes.md): Where the time goes in the full zone
 
 ## Bugs
 

@@ -13,8 +13,6 @@ constexpr std::size_t kStepPageCount = 8;
 // Moved entries that may wait for their pages in the lowest map.
 constexpr std::size_t kMaxWaitingEntryCount = 1024;
 constexpr Duration kRetryDelay = 1s;
-// See journal/design/snapshot-merge-pacing.md.
-constexpr Duration kPausePerEntry = 100us;
 constexpr int kBurstEntryCount = 2048;  // So a small layer is freed at once.
 constexpr Duration kGuestActivityWindow = 100ms;
 
@@ -159,8 +157,9 @@ void LayerMerger::pause_for_guests(std::size_t entry_count) {
       state_.maps.get_policy().is_nearly_full(state_.maps.get_used_blocks())) {
     return;
   }
-  resume_time_ = std::max(resume_time_, now - (kPausePerEntry * kBurstEntryCount)) +
-                 (kPausePerEntry * static_cast<int>(entry_count));
+  const Duration entry_time = state_.options.merge_time_per_entry;
+  resume_time_ = std::max(resume_time_, now - (entry_time * kBurstEntryCount)) +
+                 (entry_time * static_cast<int>(entry_count));
   is_paused_ = resume_time_ > now;
   if (is_paused_) {
     count_probe("store.layer_merge_paused");

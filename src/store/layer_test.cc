@@ -361,6 +361,7 @@ class LargeLayerTest : public LayerTest {
 };
 
 TEST_F(LargeLayerTest, MergeUnderWritesSurvivesPowerLosses) {
+  options.merge_time_per_entry = 0ns;  // A paced merge fills no log group between two losses.
   delete_random_snapshots(10);
   int loss_count = 0;
   for (; std::ranges::any_of(store->get_layer_usage(kVolume), &LayerUsage::is_merging);

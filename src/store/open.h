@@ -33,6 +33,9 @@ struct StoreOptions {
   // The most memory for all layer indexes. The default is 256 MiB per TiB of capacity, and at least
   // 4 MiB.
   std::optional<std::uint64_t> layer_index_bytes;
+  // The time for each entry that the merge of a deleted snapshot moves while guests use the store.
+  // See journal/design/snapshot-merge-pacing.md.
+  Duration merge_time_per_entry = 100us;
   // For devices and sparse files. A hole would make the next write to a filled file slower.
   bool discards_free_space = false;
 };

@@ -61,6 +61,7 @@ class Leader {
   // See ConfigService::is_store_unchecked.
   [[nodiscard]] bool is_store_unchecked() const;
   [[nodiscard]] bool is_backlogged() const { return zone_.chains.queue.is_backlogged(); }
+  [[nodiscard]] Duration get_own_delay() const { return zone_.health.get_own_delay(); }
   // Returns whether the heartbeats of `server` have timed out.
   [[nodiscard]] bool is_silent(NodeId server) const {
     const ServerState* state = zone_.health.find_server(server);
@@ -110,6 +111,7 @@ class Leader {
   TimePoint tick_time_;
   PeriodicTask tick_task_;
   PeriodicTask announcement_task_;
+  PeriodicTask skip_task_;
   PeriodicTask stamp_task_;
 };
 

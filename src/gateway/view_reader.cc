@@ -115,8 +115,7 @@ void ViewReader::send_request(GuestRequest request, Completion completion) {
 }
 
 ViewReader::Completion ViewReader::track_parent_wait(Completion completion) {
-  const VolumeId id =
-      view_.snapshot_id != 0 ? VolumeId{view_.snapshot_id} : volume_.get_spec().id();
+  const VolumeId id = view_.snapshot_id != 0 ? view_.snapshot_id : volume_.get_spec().id();
   return
       [wait = volume_.track_wait(id), completion = std::move(completion)](IoResult result) mutable {
         wait = nullptr;

@@ -36,7 +36,7 @@ std::optional<Problem> find_snapshot_space_problem(const ZoneView& zone) {
   std::vector<const ServerState*> servers;
   for (const auto& [id, record] : zone.committed.get_servers()) {
     if (const ServerState* server = &zone.get_server(id);
-        server->liveness == Liveness::kReachable && get_used_share(server) >= kMinUsedShare) {
+        is_reachable(*server) && get_used_share(server) >= kMinUsedShare) {
       servers.push_back(server);
     }
   }

@@ -26,7 +26,7 @@ struct InitOptions {
   std::string inventory_file;
   std::string directory;
   std::optional<std::string> rotation_step;
-  Rotation rotation;
+  DeploymentOptions deployment;
 };
 
 std::string describe_next_action(const Rotation& rotation) {
@@ -42,22 +42,27 @@ std::string describe_next_action(const Rotation& rotation) {
 }
 
 Status apply_inventory(const std::filesystem::path& inventory_file,
-                       const std::filesystem::path& directory, const Rotation& rotation = {}) {
+                       const std::filesystem::path& directory, const DeploymentOptions& options = {}) {
   CATENA_ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(inventory_file));
   if (LocalCluster::open(directory)) {
     return make_error(ErrorCode::kFailedPrecondition, "'{}' holds a cluster of `catena dev up`",
                       directory.string());
   }
-  CATENA_ASSIGN_OR_RETURN(const FileDescriptor lock, wait_for_directory_lock(directory));
-  CATENA_ASSIGN_OR_RETURN(const std::vector<PlannedNode> nodes,
-                          write_deployment(inventory, directory, rotation));
-  for (const PlannedNode& node : nodes) {
-    if (node.is_new) {
-      fmt::print("Added {} on {}\n", node.config.id, node.host_name);
-    }
+  FileDescriptor lock;
+  if (!options.is_dry_run) {
+    CATENA_ASSIGN_OR_RETURN(lock, wait_for_directory_lock(directory));
+  }
+  CATENA_ASSIGN_OR_RETURN(const std::vector<NodeChange> changes,
+                          write_deployment(inventory, directory, options));
+  for (const NodeChange& change : changes) {
+    fmt::print("{}\n", format_node_change(change, options.is_dry_run));
+  }
+  if (options.is_dry_run) {
+    fmt::print("{}Nothing was written.\n", changes.empty() ? "No node would be added, moved or removed. " : "");
+    return {};
   }
   fmt::print("Copy {} to /etc/catena on each {}.\n  export CATENA_CLUSTER={}\n",
-             (directory / kHostsDirectoryName / "HOST").string(), describe_next_action(rotation),
+             (directory / kHostsDirectoryName / "HOST").string(), describe_next_action(options.rotation),
              quote_for_shell(std::filesystem::absolute(directory / kClusterFileName)));
   return {};
 }
@@ -109,7 +114,19 @@ void add_init_command(CLI::App& program) {
       .add_option("--dir", options->directory, "The output directory; an existing one is updated")
       ->type_name("DIR")
       ->required();
-  command.add_flag("--rotate-admin-token", options->rotation.replaces_admin_token,
+  command.add_flag("--dry-run", options->deployment.is_dry_run,
+                   "Print the nodes that would be added, changed or removed, and write nothing");
+  command
+      .add_option("--remove", options->deployment.removals,
+                  "Delete the files of this node or host, which has left the inventory")
+      ->type_name("NODE_ID|HOST")
+      ->allow_extra_args(false);
+  command
+      .add_option("--new-device", options->deployment.device_changes,
+                  "Keep the id of a server whose device has a new path")
+      ->type_name("NODE_ID=PATH")
+      ->allow_extra_args(false);
+  command.add_flag("--rotate-admin-token", options->deployment.rotation.replaces_admin_token,
                    "Replace the admin token");
   command
       .add_option("--rotate-keys", options->rotation_step,
@@ -117,10 +134,10 @@ void add_init_command(CLI::App& program) {
       ->type_name("STEP");
   set_action(command, [options]() -> Status {
     if (options->rotation_step) {
-      CATENA_ASSIGN_OR_RETURN(options->rotation.key_step,
+      CATENA_ASSIGN_OR_RETURN(options->deployment.rotation.key_step,
                               parse_rotation_step(*options->rotation_step));
     }
-    return apply_inventory(options->inventory_file, options->directory, options->rotation);
+    return apply_inventory(options->inventory_file, options->directory, options->deployment);
   });
 }
 

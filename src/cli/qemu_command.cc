@@ -1,6 +1,9 @@
 #include <absl/strings/str_replace.h>
 
+#include <array>
+#include <cstdio>
 #include <memory>
+#include <optional>
 
 #include "base/assign_or_return.h"
 #include "cli/commands.h"
@@ -14,14 +17,38 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+using LibvirtVersion = std::pair<unsigned, unsigned>;  // Major and minor.
+
+// An earlier libvirt ignores <reconnect>, so a restart of the gateway pauses the domain.
+constexpr LibvirtVersion kMinDiskElementVersion{9, 2};
+
 struct QemuOptions {
   std::string volume;
   std::string gateway;
   std::string tls_directory;
   std::string psk_identity;
+  std::optional<LibvirtVersion> libvirt_version;
   bool is_libvirt = false;
   bool is_json = false;
 };
+
+Result<LibvirtVersion> parse_libvirt_version(std::string_view text) {
+  LibvirtVersion version;
+  if (std::sscanf(std::string(text).c_str(), "%4u.%4u", &version.first, &version.second) != 2) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a version such as 9.2", text);
+  }
+  return version;
+}
+
+// Returns 0.0 if this host has no libvirt.
+LibvirtVersion detect_libvirt_version() {
+  std::array<char, 64> line{};
+  if (FILE* pipe = popen("virsh --version 2>/dev/null", "r")) {
+    std::ignore = std::fgets(line.data(), line.size(), pipe);
+    pclose(pipe);
+  }
+  return parse_libvirt_version(line.data()).value_or(LibvirtVersion());
+}
 
 std::string escape_xml(const std::string& text) {
   return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"'", "&apos;"}});
@@ -134,7 +161,10 @@ Status print_attachment(const ClusterConfig& cluster, const QemuOptions& options
   if (options.is_json) {
     fmt::print("{}\n", Json(arguments).dump());
   } else if (options.is_libvirt) {
-    if (options.psk_identity.empty()) {  // A <disk> element cannot name a pre-shared key.
+    const LibvirtVersion version =
+        options.libvirt_version ? *options.libvirt_version : detect_libvirt_version();
+    // A <disk> element cannot name a pre-shared key.
+    if (options.psk_identity.empty() && version >= kMinDiskElementVersion) {
       print_disk_element(volume, export_name, server, options);
       fmt::print("<!-- Use only one of these two elements. -->\n");
     }
@@ -169,6 +199,12 @@ void add_qemu_command(CLI::App& program) {
       ->needs(tls_directory);
   command.add_flag("--libvirt", options->is_libvirt, "Print libvirt XML")
       ->excludes(command.add_flag("--json", options->is_json, "Print a JSON list of arguments"));
+  add_parsed_option(
+      command, "--libvirt-version", parse_libvirt_version,
+      [options](LibvirtVersion version) { options->libvirt_version = version; },
+      "The lowest on the machine's hosts; default: that of virsh on this host")
+      ->type_name("VERSION")
+      ->needs("--libvirt");
   set_cluster_action(command, [options](const ClusterConfig& cluster) {
     return print_attachment(cluster, *options);
   });

@@ -32,7 +32,9 @@ Status restore_retired_nodes(const Inventory& inventory, const std::filesystem::
     const auto previous = std::ranges::find_if(newest_first, [&](const NodeAssignment& entry) {
       return entry.host_name == node.host_name && entry.slot == node.slot;
     });
-    if (node.is_retired || previous == newest_first.end() || !previous->is_retired) {
+    // `node` may be a server that has moved to the path of a retired one.
+    const bool is_new = std::ranges::count(assignments, node.id, &NodeAssignment::id) == 0;
+    if (!is_new || previous == newest_first.end() || !previous->is_retired) {
       continue;
     }
     const Result<bool> is_id_removed =

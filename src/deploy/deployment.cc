@@ -174,10 +174,9 @@ Result<ClusterSecrets> prepare_secrets(const std::filesystem::path& directory,
 
 }  // namespace
 
-Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
-                                                  const std::filesystem::path& directory,
-                                                  const Rotation& rotation,
-                                                  const RemovalQuery& is_removed) {
+Result<std::vector<NodeChange>> write_deployment(const Inventory& inventory,
+                                                 const std::filesystem::path& directory,
+                                                 const DeploymentOptions& options) {
   CATENA_RETURN_IF_ERROR(validate_inventory(inventory));
   CATENA_ASSIGN_OR_RETURN(std::vector<NodeAssignment> assignments, load_assignments(directory));
   const auto get_node_file = [&](const NodeAssignment& node) {
@@ -185,8 +184,10 @@ Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
   };
   mark_unrecorded_retirements(get_node_file, assignments);
   restore_port_numbers(get_node_file, assignments);
-  CATENA_RETURN_IF_ERROR(
-      restore_retired_nodes(inventory, directory / kClusterFileName, is_removed, assignments));
+  CATENA_RETURN_IF_ERROR(change_devices(inventory, options.device_changes, assignments));
+  const std::vector<NodeAssignment> recorded_assignments = assignments;
+  CATENA_RETURN_IF_ERROR(restore_retired_nodes(inventory, directory / kClusterFileName,
+                                               options.is_removed, assignments));
   const std::vector<NodeAssignment> old_assignments = assignments;
   CATENA_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, plan_nodes(inventory, assignments));
   for (PlannedNode& node : nodes) {
@@ -194,7 +195,14 @@ Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
         node.config.gateway, get_node_directory(directory, node.host_name, node.config.id)));
   }
 
-  CATENA_ASSIGN_OR_RETURN(const ClusterSecrets secrets, prepare_secrets(directory, rotation));
+  std::vector<NodeChange> changes = list_node_changes(recorded_assignments, nodes, get_node_file);
+  if (options.is_dry_run) {
+    return changes;
+  }
+  CATENA_RETURN_IF_ERROR(check_removals(changes, options.removals));
+
+  CATENA_ASSIGN_OR_RETURN(const ClusterSecrets secrets,
+                          prepare_secrets(directory, options.rotation));
   CATENA_RETURN_IF_ERROR(write_file_durably(
       directory / kAssignmentsFileName,
       std::string(kGeneratedNotice) + format_toml(make_assignments_schema(assignments)),
@@ -205,7 +213,7 @@ Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
   }
   CATENA_RETURN_IF_ERROR(remove_obsolete_nodes(old_assignments, nodes, directory));
   CATENA_RETURN_IF_ERROR(write_operator_files(secrets, nodes, directory));
-  return nodes;
+  return changes;
 }
 
 }  // namespace catena

@@ -36,9 +36,8 @@ class DeploymentTest : public testing::Test {
 
   // Returns the error message, or an empty string.
   std::string apply_inventory(const Rotation& rotation = {}) {
-    const auto nodes =
-        write_deployment(inventory_, directory_.get_path(), rotation,
-                         [](const auto& /*cluster_file*/, NodeId /*server*/) { return true; });
+    options_.rotation = rotation;
+    const auto nodes = write_deployment(inventory_, directory_.get_path(), options_);
     return nodes ? "" : nodes.error().message;
   }
 
@@ -57,6 +56,8 @@ class DeploymentTest : public testing::Test {
 
   TemporaryDirectory directory_;
   Inventory inventory_ = make_inventory();
+  DeploymentOptions options_{
+      .is_removed = [](const auto& /*cluster_file*/, NodeId /*server*/) { return true; }};
 };
 
 TEST_F(DeploymentTest, NodesOfOneHostGetDistinctAddresses) {
@@ -93,6 +94,7 @@ TEST_F(DeploymentTest, HostHoldsOnlyTheSecretsOfItsRoles) {
 }
 
 TEST_F(DeploymentTest, IdsFollowDevicesAndAreNotReused) {
+  options_.removals = {"storage-4"};
   const std::uint64_t cluster_id = load_node("d", "storage-5").value().cluster_id;
   inventory_.hosts[3].devices = {"/dev/z", "/dev/y"};
   std::ranges::reverse(inventory_.hosts);
@@ -105,6 +107,7 @@ TEST_F(DeploymentTest, IdsFollowDevicesAndAreNotReused) {
 }
 
 TEST_F(DeploymentTest, ServerKeepsItsPortAndARetiredSlotGetsANewId) {
+  options_.removals = {"storage-4"};
   inventory_.hosts[3].devices = {"/dev/y"};
   ASSERT_EQ(apply_inventory(), "");
   inventory_.hosts[3].devices = {"/dev/z", "/dev/y", "/dev/x"};
@@ -114,6 +117,36 @@ TEST_F(DeploymentTest, ServerKeepsItsPortAndARetiredSlotGetsANewId) {
   EXPECT_EQ(load_node("d", "storage-5").value().listen_address, "192.0.2.4:7502");
   EXPECT_EQ(load_node("d", "storage-6").value().listen_address, "192.0.2.4:7504");
   EXPECT_EQ(load_node("d", "storage-7").value().listen_address, "192.0.2.4:7506");
+}
+
+TEST_F(DeploymentTest, MistypedHostNameDeletesNothingUnlessEachNodeIsNamed) {
+  const std::string files = read_host_files("d");
+  inventory_.hosts[3].name = "dd";
+  EXPECT_THAT(apply_inventory(), HasSubstr("lacks storage-4 on d, storage-5 on d"));
+  options_.removals = {"storage-4"};
+  EXPECT_THAT(apply_inventory(), HasSubstr("lacks storage-5 on d,"));
+  EXPECT_EQ(read_host_files("d"), files);
+  EXPECT_FALSE(load_node("dd", "storage-6"));
+
+  options_.removals = {"d"};
+  ASSERT_EQ(apply_inventory(), "");
+  EXPECT_FALSE(load_node("d", "storage-4"));
+}
+
+TEST_F(DeploymentTest, ServerWithANewDevicePathKeepsItsIdAndPort) {
+  inventory_.hosts[3].devices = {"/dev/y", "/dev/z"};
+  EXPECT_THAT(apply_inventory(), HasSubstr("--new-device storage-4=PATH"));
+  for (const auto& [change, expected_error] :
+       {std::pair{"storage-4=/dev/y", "would both use"},
+        {"storage-4=/dev/typo", "has no device"},
+        {"storage-1=/dev/z", "not a server with a device"}}) {
+    options_.device_changes = {change};
+    EXPECT_THAT(apply_inventory(), HasSubstr(expected_error));
+  }
+  options_.device_changes = {"storage-4=/dev/z"};
+  ASSERT_EQ(apply_inventory(), "");
+  EXPECT_EQ(load_node("d", "storage-4").value().storage.device, "/dev/z");
+  EXPECT_EQ(load_node("d", "storage-4").value().listen_address, "192.0.2.4:7500");
 }
 
 TEST_F(DeploymentTest, RestoredDirectoryNeedsBothItsSecretsAndItsNodeIds) {
@@ -140,6 +173,7 @@ TEST_F(DeploymentTest, OnlyOneConfigReplicaMovesInARun) {
 }
 
 TEST_F(DeploymentTest, ReplacementConfigReplicaTakesTheFreedId) {
+  options_.removals = {"config-2"};
   inventory_.hosts[1].has_config_replica = false;
   inventory_.hosts[3].has_config_replica = true;
   ASSERT_EQ(apply_inventory(), "");

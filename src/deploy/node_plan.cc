@@ -195,7 +195,6 @@ class NodePlanner {
                        const std::string& slot, std::uint32_t metrics_port) {
     PlannedNode& node = nodes_.emplace_back(PlannedNode{host.name, host.address, prototype_});
     const NodeId id = assign_node(host, role, slot).id;
-    node.is_new = !used_ids_.contains(id);
     NodeConfig& config = node.config;
     config.id = id;
     config.row = host.row;

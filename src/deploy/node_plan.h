@@ -24,7 +24,6 @@ struct PlannedNode {
   std::string host_name;
   std::string host_address;
   NodeConfig config;  // Without a cluster id. Paths are relative to the configuration file.
-  bool is_new = false;
 };
 
 // Returns the configuration of every node of a valid `inventory`, and adds new nodes to

@@ -161,7 +161,7 @@ def test_config_replica_moves_to_another_host(deployment, work_directory):
     deployment.run("host", "stop", "--force", "--dir", machines / "a", "config-1", "etcd-1")
     deployment.inventory = deployment.inventory.replace("config = true", "", 1)
     deployment.add_host("d", "config = true")
-    deployment.apply_inventory()
+    deployment.apply_inventory("--remove", "config-1")
     deployment.restart_nodes("b", "config-2")
     deployment.restart_nodes("c", "config-3")
     deployment.run("host", "start", "--dir", deployment.install_host("d"), "etcd-1")

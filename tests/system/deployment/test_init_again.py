@@ -30,7 +30,8 @@ class Deployment:
                       f'rack = "rack-{name}"', keys]
         path = self.cluster.directory / "inventory.toml"
         path.write_text("\n".join(lines) + "\n")
-        return self.cluster.run_process("init", path, "--dir", self.cluster.directory)
+        return self.cluster.run_process("init", path, "--dir", self.cluster.directory,
+                                        *(f"--remove={name}" for name in self.keys_by_host))
 
     def set_host(self, name, keys):
         self.keys_by_host[name] = keys

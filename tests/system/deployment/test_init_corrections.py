@@ -6,7 +6,7 @@ import pytest
 from test_init_again import convert_to_version_0_2_0
 
 
-def apply_inventory(cluster, keys, name="d"):
+def apply_inventory(cluster, keys, name="d", options=("--remove=d", "--remove=dd")):
     """Returns the listen address of each node of the host `name`, or None after a refusal."""
     text = 'capacity = "32M"\n'
     hosts = [*((host, "config = true\nservers = 1") for host in "abc"), (name, keys)]
@@ -14,7 +14,7 @@ def apply_inventory(cluster, keys, name="d"):
         text += (f'[[hosts]]\nname = "{host}"\naddress = "127.77.0.{index}"\nrack = "r{index}"\n'
                  f"{host_keys}\n")
     (path := cluster.directory / "inventory.toml").write_text(text)
-    if not cluster.try_command("init", path, "--dir", cluster.directory):
+    if not cluster.try_command("init", path, "--dir", cluster.directory, *options):
         return None
     return {path.parent.name: tomllib.loads(path.read_text()).get("listen_address")
             for path in cluster.directory.glob(f"hosts/{name}/*/node.toml")}
@@ -26,6 +26,33 @@ def test_corrected_inventory_restores_ids_of_running_nodes(empty_cluster):
     expected_nodes = apply_inventory(empty_cluster, keys)
     apply_inventory(empty_cluster, keys, name="dd")
     assert apply_inventory(empty_cluster, keys) in (expected_nodes, None)
+
+
+def test_typo_is_refused_and_dry_run_prints_the_plan(empty_cluster):
+    cluster = empty_cluster
+
+    def read_files():
+        return {path: path.read_bytes() for path in cluster.directory.rglob("*")
+                if path.is_file() and path.name != "inventory.toml"}
+
+    def run_init(*options):
+        return cluster.run_process("init", cluster.directory / "inventory.toml",
+                                   "--dir", cluster.directory, *options)
+
+    keys = 'devices = ["/dev/x"]\ngateways = 1'
+    apply_inventory(cluster, keys)
+    assert run_init("--dry-run").stdout.startswith("No node would be")
+    files = read_files()
+    assert apply_inventory(cluster, keys, name="dd", options=()) is None
+    assert "lacks storage-4 on d, gateway-1 on d" in run_init().stderr
+    assert run_init("--dry-run").stdout.splitlines() == [
+        "Would add gateway-2 on dd", "Would add storage-5 on dd: /dev/x",
+        "Would remove storage-4 on d: /dev/x", "Would remove gateway-1 on d",
+        "Nothing was written."]
+    assert apply_inventory(cluster, keys.replace("/x", "/y"), options=()) is None
+    assert read_files() == files
+    assert run_init("--new-device", "storage-4=/dev/y").stdout.startswith(
+        "Changed storage-4 on d: device from '/dev/x' to '/dev/y'\nCopy")
 
 
 @pytest.mark.parametrize("is_converted", [True, False],

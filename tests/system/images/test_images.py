@@ -194,7 +194,7 @@ def test_qemu_writes_through_the_printed_arguments(make_cluster):
     with cluster.connect("data") as handle:
         assert handle.pread(4096, 0) == b"\7" * 4096
 
-    xml = cluster.run("volume", "qemu-args", "data", "--libvirt").stdout
+    xml = cluster.run("volume", "qemu-args", "data", "--libvirt", "--libvirt-version=9.2").stdout
     disk, commandline = ElementTree.fromstring(f"<domain>{xml}</domain>")
     assert disk.find("source/host").get("socket") == cluster.get_node("gateway-1")["nbd_socket"]
     assert int(disk.find("source/reconnect").get("delay")) >= 120

@@ -18,7 +18,8 @@ MIGRATION_COUNT = int(os.environ.get("CATENA_MIGRATION_COUNT", 4))
 
 def write_domain_file(cluster, directory, gateway, element):
     """Real hosts have the same socket path, so they need only one such file."""
-    xml = cluster.run("volume", "qemu-args", "root", "--libvirt", "--gateway", gateway).stdout
+    xml = cluster.run("volume", "qemu-args", "root", "--libvirt", "--libvirt-version=9.2",
+                      "--gateway", gateway).stdout
     disk = re.search("<disk .*</disk>", xml, re.DOTALL)[0]
     disk_arguments = "".join(re.findall("<qemu:arg .*/>", xml))
     memory_arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in (

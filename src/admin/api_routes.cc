@@ -55,6 +55,8 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"GET", "/v1/tenants", "list_tenants", "tenant_list", "List the tenants"},
     {"PUT", "/v1/tenants/{name}", "set_tenant", "tenant", "Create a tenant or set its quota"},
     {"DELETE", "/v1/tenants/{name}", "delete_tenant", "empty", "Delete a tenant"},
+    {"GET", "/v1/credentials", "list_credentials", "credential_list",
+     "List the NBD credentials and their clients"},
     {"POST", "/v1/credentials", "add_credential", "tenant", "Add an NBD credential to a tenant"},
     {"DELETE", "/v1/credentials/{identity}", "revoke_credential", "empty", "Revoke a credential"},
     {"POST", "/v1/credentials/resume", "resume_credentials", "empty",

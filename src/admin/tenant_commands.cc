@@ -124,31 +124,29 @@ void add_create_credential_command(CLI::App& group) {
 }
 
 Status list_credentials(const CommandContext& context, admin::Request& request) {
-  request.mutable_list_tenants();
+  request.mutable_list_credentials();
   CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
-  Json json = Json::array();
-  std::vector<TableRow> rows{{"IDENTITY", "TENANT", "STATE"}};
-  for (const admin::TenantInfo& tenant : response.tenant_list().tenants()) {
-    const auto add_rows = [&](const auto& identities, const char* state) {
-      for (const std::string& identity : identities) {
-        json.push_back({{"identity", identity}, {"tenant", tenant.name()}, {"state", state}});
-        rows.push_back({identity, tenant.name(), state});
-      }
-    };
-    add_rows(tenant.credentials(), "active");
-    add_rows(tenant.suspended_credentials(), "suspended");
+  JsonListPrinter json;
+  std::vector<TableRow> rows{{"IDENTITY", "TENANT", "STATE", "CLIENTS", "GATEWAYS", "VOLUMES"}};
+  for (const admin::CredentialInfo& credential : response.credential_list().credentials()) {
+    json.add_element(credential);
+    rows.push_back({credential.identity(), credential.tenant(), credential.state(),
+                    context.client.get_staleness() ? "?" : std::to_string(credential.client_count()),
+                    join_names(credential.gateways()), join_names(credential.volumes())});
   }
-  context.is_json ? print_json(json) : print_table(rows);
+  context.is_json ? json.print() : print_table(rows);
   return {};
 }
 
 void add_revoke_command(CLI::App& group) {
-  const AdminCommand command(group, "revoke", "Revoke a credential and disconnect its clients");
-  command.add_argument("identity", command.request->mutable_revoke_credential()->mutable_identity(),
-                       "Identity of the credential");
-  command.set_printer([](const admin::Request& request, const auto&) {
-    fmt::print("Revoked credential {}\n", request.revoke_credential().identity());
-  });
+  const AdminCommand command(group, "revoke", "Revoke a credential for good");
+  auto* revoke = command.request->mutable_revoke_credential();
+  command.add_argument("identity", revoke->mutable_identity(), "Identity of the credential");
+  command.app.add_flag_callback(
+      "--force", [=] { revoke->set_force(true); },
+      "Also if it has clients, which are disconnected and cannot reconnect");
+  command.set_printer(
+      [=](const auto&, const auto&) { fmt::print("Revoked credential {}\n", revoke->identity()); });
 }
 
 void add_resume_command(CLI::App& group) {
@@ -176,7 +174,7 @@ void add_tenant_commands(CLI::App& program) {
 
   CLI::App& credentials = get_command_group(program, "credential", "Manage NBD credentials");
   add_create_credential_command(credentials);
-  AdminCommand(credentials, "list", "List credentials").set_action(list_credentials);
+  AdminCommand(credentials, "list", "List credentials and their clients").set_action(list_credentials);
   add_revoke_command(credentials);
   add_resume_command(credentials);
 }

@@ -5,5 +5,4 @@ catena_add_component(cli DEPENDS catena_deploy catena_gateway_process catena_sto
 target_compile_definitions(catena_cli PRIVATE CATENA_SANITIZER="${CATENA_SANITIZER}")
 
 add_executable(catena catena_main.cc)
-target_compile_definitions(catena PRIVATE CATENA_VERSION="${PROJECT_VERSION}")
 target_link_libraries(catena PRIVATE catena_cli catena_bench catena_drill)

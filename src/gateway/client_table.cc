@@ -155,7 +155,7 @@ void ClientTable::resume_session(ClientSession& session, const ClientIdentity& i
   ClientRecord& record = session.record;
   const auto get_durable_fields = [&record] {
     return std::tuple(record.state(), record.volume().size_bytes(), record.volume().is_read_only(),
-                      is_pinned(record.identity()));
+                      is_pinned(record.identity()), record.identity().credential());
   };
   const auto previous_fields = get_durable_fields();
   const bool was_read_only = record.volume().is_read_only();
@@ -169,6 +169,7 @@ void ClientTable::resume_session(ClientSession& session, const ClientIdentity& i
     record.mutable_identity()->clear_pinned_volume_id();
   }
   record.mutable_identity()->set_description(identity.description());
+  record.mutable_identity()->set_credential(identity.credential());
   record.set_state(ClientRecord::ATTACHED);
   if (std::exchange(session.is_interrupted, false)) {
     record.set_has_lost_connection(true);

@@ -5,6 +5,8 @@
 
 #include "base/block.h"
 #include "base/probe.h"
+#include "base/version.h"
+#include "gateway/credential_uses.h"
 #include "gateway/volume_attachment.h"
 #include "gateway/volume_client.h"
 #include "wire/codec.h"
@@ -404,13 +406,16 @@ void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange&
 void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
   monitor_.get_peers().send_report();
   report.set_host(host_);
+  report.set_version(kVersion);
   report.set_certificate_expiry_time(certificate_expiry_time_);
   if (take_refused_identities_) {
     for (const std::string& identity : take_refused_identities_()) {
       report.add_refused_identities(identity);
     }
   }
+  CredentialUseCounter credential_uses(report);
   for (const VolumeId volume : list_volume_ids()) {
+    credential_uses.add_clients(volume, clients_.at(volume)->get_clients());
     clients_.at(volume)->collect_activity(interval, report);
   }
 }

@@ -64,7 +64,7 @@ Status Authenticator::initialize_tls(const CertificateFiles& files) {
   // A resumed session would bypass revocation, and a renegotiation could change the identity.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, record_verification);
   // With SSL_VERIFY_PEER, OpenSSL refuses a TLS 1.3 pre-shared key unless this context is set.
   const unsigned char session_context = 1;
   SSL_CTX_set_session_id_context(context, &session_context, sizeof(session_context));
@@ -112,9 +112,20 @@ void Authenticator::set_credentials(const proto::GatewayUpdate::Credentials& cre
 
 void Authenticator::record_refusal(const std::string& identity) const {
   if (refused_identities_.size() < kMaxRefusedIdentityCount &&
-      former_identities_.contains(identity)) {
+      (former_identities_.contains(identity) || credentials_.contains(identity))) {
     refused_identities_.insert(identity);
   }
+}
+
+// An expired certificate, or one of another CA, ends the handshake before identify_client.
+int Authenticator::record_verification(int is_valid, X509_STORE_CTX* store) {
+  if (is_valid == 0) {
+    const auto* ssl =
+        static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+    static_cast<const Authenticator*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))
+        ->record_refusal(get_common_name(X509_STORE_CTX_get0_cert(store)));
+  }
+  return is_valid;
 }
 
 SslPointer Authenticator::create_ssl(std::optional<Principal>& offered_principal) const {

@@ -49,12 +49,14 @@ class Authenticator {
       SSL* ssl, const std::optional<Principal>& offered_principal) const;
   // `principal` may come from another thread's authenticator, whose credentials may be newer.
   [[nodiscard]] bool is_revoked(const Principal& principal) const;
-  // Returns some of the identities that were once valid here and were refused since the last call.
+  // Returns some of the identities that are or were valid here, and whose clients were refused since
+  // the last call.
   [[nodiscard]] std::set<std::string> take_refused_identities() {
     return std::exchange(refused_identities_, {});
   }
 
  private:
+  static int record_verification(int is_valid, X509_STORE_CTX* store);
   static unsigned find_pre_shared_key(SSL* ssl, const char* identity, unsigned char* key,
                                       unsigned max_key_size);
   [[nodiscard]] std::optional<Principal> find_principal(const std::string& identity) const;
@@ -67,7 +69,7 @@ class Authenticator {
   std::set<std::string> revoked_identities_;  // After `revision_`.
   bool may_lack_revocations_ = false;
   std::set<std::string> former_identities_;
-  mutable std::set<std::string> refused_identities_;  // Of `former_identities_`.
+  mutable std::set<std::string> refused_identities_;
 };
 
 }  // namespace catena::nbd

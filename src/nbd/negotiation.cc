@@ -173,6 +173,7 @@ bool Negotiation::authenticate_client() {
         context_.authenticator.identify_client(stream_.get_ssl(), offered_principal_);
     if (state_.principal) {
       state_.identity.set_tenant(state_.principal->credential.tenant());
+      state_.identity.set_credential(state_.principal->credential.identity());
       if (!is_identified(state_.identity)) {
         state_.identity.set_description(fmt::format("{} ({})", state_.identity.description(),
                                                     state_.principal->credential.identity()));

@@ -222,7 +222,7 @@ class TlsContestedVolume(ContestedVolume):
     def change_writers(self, stop_event: threading.Event) -> None:
         super().change_writers(stop_event)
         for identity in self.identities:
-            self.run.cluster.run_command("credential", "revoke", identity)
+            self.run.cluster.run_command("credential", "revoke", identity, "--force")
 
 
 def contest_volumes(run: AuditRun, inject_faults: Callable[[], None],

@@ -6,9 +6,11 @@
 #include "config/api/admin_volumes.h"
 #include "config/api/incomplete_volumes.h"
 #include "config/api/revocation_delivery.h"
+#include "config/api/revocation_guard.h"
 #include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
 #include "config/status/admin_top.h"
+#include "config/status/credential_clients.h"
 
 namespace catena::config {
 namespace {
@@ -73,6 +75,8 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
       return list_top(zone_, request.list_top());
     case admin::Request::kListUsage:
       return list_usage(zone_, &zone_.guests);
+    case admin::Request::kListCredentials:
+      return list_credentials(zone_.committed, "", &zone_.guests);
     case admin::Request::kListTenants:
     case admin::Request::kGetSettings:
       return answer_from_committed_state(zone_, request);
@@ -120,8 +124,7 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
     case admin::Request::kSalvageVolume:
       return context_.chains.start_salvage(request.salvage_volume());
     case admin::Request::kRevokeCredential:
-      return wait_for_revocation(context_, request.revoke_credential().identity(),
-                                 apply_change(request));
+      return start_revocation(context_, request.revoke_credential());
     case admin::Request::kDeleteTenant:
       return wait_for_tenant_revocations(context_, request.delete_tenant().name(),
                                          apply_change(request));
@@ -150,8 +153,6 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return delete_tenant(context_.catalog, request.delete_tenant());
     case admin::Request::kAddCredential:
       return add_credential(context_.catalog, request.add_credential());
-    case admin::Request::kRevokeCredential:
-      return revoke_credential(context_.catalog, request.revoke_credential());
     case admin::Request::kResumeCredentials:
       return resume_credentials(context_.catalog, request.resume_credentials());
     case admin::Request::kSetSetting:

@@ -92,6 +92,12 @@ Status check_quota(const Catalog& catalog, std::string_view tenant, std::uint64_
   return {};
 }
 
+bool is_active_credential(const Catalog& catalog, const std::string& identity) {
+  const TenantState* tenant = find_credential_owner(catalog, identity);
+  return tenant != nullptr && std::ranges::count(tenant->record.credentials(), identity,
+                                                 &proto::TenantCredential::identity) != 0;
+}
+
 AdminResult set_tenant(Catalog& catalog, const admin::SetTenantRequest& request) {
   CATENA_RETURN_IF_ERROR(validate_name("tenant", request.name()));
   proto::TenantRecord record;
@@ -158,6 +164,7 @@ AdminResult add_credential(Catalog& catalog, const admin::AddCredentialRequest& 
   credential.set_identity(request.identity());
   credential.set_tenant(request.tenant());
   credential.set_pre_shared_key(key_bytes);
+  credential.set_creation_time(static_cast<std::uint64_t>(catalog.options.get_unix_time()));
   // Version 0.2.0 issued certificates for identities that did not exist.
   credential.set_min_certificate_time(
       std::max(catalog.get_cluster().rebuild_time(),

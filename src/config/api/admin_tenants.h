@@ -16,6 +16,8 @@ Status check_credential_capacity(const TenantStates& tenants, const proto::Tenan
 // Returns an error if `tenant` is unknown or may not provision `added_bytes` more.
 Status check_quota(const Catalog& catalog, std::string_view tenant, std::uint64_t added_bytes);
 
+bool is_active_credential(const Catalog& catalog, const std::string& identity);
+
 AdminResult set_tenant(Catalog& catalog, const admin::SetTenantRequest& request);
 AdminResult delete_tenant(Catalog& catalog, const admin::TenantName& request);
 AdminResult add_credential(Catalog& catalog, const admin::AddCredentialRequest& request);

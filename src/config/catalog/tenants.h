@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <ranges>
 #include <string>
 
 #include "config/metadata/metadata_state.h"
@@ -19,6 +20,14 @@ struct TenantState {
 };
 
 using TenantStates = std::map<std::string, TenantState, std::less<>>;
+
+// Returns the entry of `tenant` in a map by tenant name, or all entries if `tenant` is empty.
+template <typename Map>
+auto select_tenants(const Map& entries, std::string_view tenant) {
+  const auto [begin, end] = tenant.empty() ? std::pair(entries.begin(), entries.end())
+                                           : entries.equal_range(std::string(tenant));
+  return std::ranges::subrange(begin, end);
+}
 
 // Returns the committed tenants and the default one, without their volumes.
 TenantStates load_tenants(const MetadataState& committed);

@@ -6,6 +6,7 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kGatewayTimeout = 5s;
+constexpr Duration kShardLifetime = 60s;
 constexpr Duration kMinReportPeriod = 1ms;
 
 }  // namespace
@@ -18,7 +19,12 @@ void GatewayRegistry::handle_report(NodeId shard, proto::GuestReport report, boo
   const NodeId gateway = strip_shard(shard);
   guests_.record_contact(gateway, report, now);
   if (has_report) {
-    guests_.gateways[gateway].reported_shards.insert(shard);
+    GuestMonitor::Gateway& entry = guests_.gateways[gateway];
+    entry.version = report.version();
+    entry.reported_shards[shard] = {now, std::move(*report.mutable_credential_uses())};
+    // The gateway may have restarted with fewer threads.
+    std::erase_if(entry.reported_shards,
+                  [now](const auto& other) { return now - other.second.time > kShardLifetime; });
   }
   for (proto::VolumeActivity& activity : *report.mutable_volumes()) {
     const proto::VolumeRecord* record = catalog_.find_volume(activity.volume_id());

@@ -58,10 +58,15 @@ class GuestMonitor {
     std::uint64_t count = 0;
   };
   using Incidents = absl::btree_map<VolumeId, Incident>;
+  struct ShardReport {
+    TimePoint time;
+    google::protobuf::RepeatedPtrField<proto::CredentialUse> credential_uses;
+  };
   struct Gateway {
     TimePoint contact_time = kDistantPast;
-    absl::btree_set<NodeId> reported_shards;  // Not every contact includes a report.
+    std::map<NodeId, ShardReport> reported_shards;  // Not every contact includes a report.
     std::string host;
+    std::string version;
     double certificate_expiry_time = 0;
     std::map<std::string, TimePoint> refusal_times;  // By identity, within kIncidentLifetime.
     absl::btree_set<VolumeId> interrupted_volumes;   // Were active when it fell silent.

@@ -2,6 +2,7 @@
 
 #include "base/assign_or_return.h"
 #include "config/status/admin_reports.h"
+#include "config/status/credential_clients.h"
 
 namespace catena::config {
 namespace {
@@ -135,6 +136,8 @@ AdminResult answer_from_committed_state(const ReplicaView& replica, const admin:
       return list_committed_servers(replica.committed);
     case admin::Request::kListTenants:
       return list_committed_tenants(replica.committed);
+    case admin::Request::kListCredentials:
+      return list_credentials(replica.committed, "", nullptr);
     case admin::Request::kListUsage:
       return list_usage(replica);
     case admin::Request::kListTop: {

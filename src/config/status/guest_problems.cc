@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "config/chains/attachments.h"
 #include "config/common/admin_operation.h"
+#include "config/status/credential_clients.h"
 
 namespace catena::config {
 namespace {
@@ -392,6 +393,7 @@ std::vector<Problem> list_guest_problems(const ZoneView& zone) {
   }
   add_certificate_problem(zone, problems);
   add_lost_credential_problem(zone, problems);
+  add_credential_problems(zone, problems);
   if (std::optional<Problem> problem = find_latency_problem(zone)) {
     problems.push_back(*std::move(problem));
   }

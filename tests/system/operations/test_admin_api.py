@@ -69,6 +69,7 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     assert call("list_tenants")["tenants"]
     call("delete_volume", name="d", count=2)
     call("resume_credentials", identity="alice")
+    assert call("list_credentials")["credentials"][0]["client_count"] == 0
     call("list_top")
     assert call("bootstrap") == {"was_empty": False}
     call("list_usage")

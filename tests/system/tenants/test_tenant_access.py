@@ -43,7 +43,7 @@ class TlsClient:
     def write_random_key(self) -> None:
         (self.directory / "keys.psk").write_text(f"{self.identity}:{os.urandom(32).hex()}\n")
 
-    def connect(self, volume: str, is_listing: bool = False) -> Any:
+    def connect(self, volume: str, is_listing: bool = False, is_local: bool = False) -> Any:
         handle = nbd.NBD()
         handle.set_opt_mode(is_listing)
         handle.set_tls(nbd.TLS_REQUIRE)
@@ -53,7 +53,10 @@ class TlsClient:
         else:
             handle.set_tls_certificates(str(self.directory))
         handle.set_export_name("" if is_listing else self.cluster.get_pinned_name(volume))
-        handle.connect_tcp(*self.address.rsplit(":", 1))
+        if is_local:
+            handle.connect_unix(self.cluster.get_node("gateway-1")["nbd_socket"][:-4] + "tls")
+        else:
+            handle.connect_tcp(*self.address.rsplit(":", 1))
         return handle
 
     def list_volumes(self) -> list[str]:
@@ -102,12 +105,36 @@ def test_revocation_closes_only_that_credentials_connections(cluster: Cluster, m
     revoked_handles = [revoked.connect(f"alpha{index}") for index in range(4)]
     other_handle = other.connect("alpha0")
 
-    cluster.run("credential", "revoke", "host1")
+    cluster.run("credential", "revoke", "host1", "--force")
     for handle in revoked_handles:
         wait_until(lambda: is_disconnected(handle), "the gateway closes the connection")
     with pytest.raises(nbd.Error):
         revoked.connect("alpha0")
     other_handle.pwrite(bytes(512), 0)
+
+
+def wait_for_problem(cluster: Cluster, kind: str) -> str:
+    return str(wait_until(lambda: [problem["reason"] for problem in cluster.get_status()["problems"]
+                                   if problem["kind"] == kind], f"status reports {kind}")[0])
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_credential_in_use_needs_force_and_its_stopped_clients_are_reported(
+        cluster: Cluster, method: str) -> None:
+    client = TlsClient(cluster, method, "host1", "alpha")
+    handle = client.connect("alpha0", is_local=True)
+    (credential,) = wait_until(lambda: [entry for entry in cluster.run_json("credential", "list")
+                                        if entry["client_count"]], "the client is listed")
+    assert (credential["gateways"], credential["volumes"]) == (["gateway-1"], ["alpha0"])
+    assert "1 client on gateway-1" in cluster.run_failing("credential", "revoke", "host1")
+    handle.pwrite(bytes(512), 0)
+
+    cluster.run("credential", "revoke", "host1", "--force")
+    assert "1 client on gateway-1" in wait_for_problem(cluster, "credential_revoked")
+    with pytest.raises(nbd.Error):
+        client.connect("alpha0")
+    assert "'host1', which is revoked" in wait_for_problem(cluster, "credential_refused")
+    assert cluster.get_status()["summary"]["level"] != "ok"
 
 
 def test_gateway_that_is_cut_off_from_the_config_service_applies_a_revocation(
@@ -132,7 +159,7 @@ def test_gateway_that_is_cut_off_from_the_config_service_applies_a_revocation(
         for proxy in proxies:
             proxy.close()
 
-        cluster.run("credential", "revoke", "host1")
+        cluster.run("credential", "revoke", "host1", "--force")
         wait_until(lambda: is_disconnected(revoked_handle), "the gateway closes the connection")
         with pytest.raises(nbd.Error):
             revoked.connect("alpha0")

@@ -75,7 +75,7 @@ def test_gateway_that_missed_more_revocations_than_are_relayed_denies_them(clust
     revoked_vm, valid_vm = start_tls_vm(cluster, "revoked"), start_tls_vm(cluster, "valid")
     gateway_hosts = list_hosts(cluster, "gateway-1")
     start_partition(gateway_hosts, list_hosts(cluster, "config", "storage"))
-    cluster.run_command("credential", "revoke", "revoked")
+    cluster.run_command("credential", "revoke", "revoked", "--force")
 
     def revoke_new_credentials(tenant):
         cluster.run_command("tenant", "create", tenant)
@@ -100,14 +100,14 @@ def test_revocation_applies_without_an_informed_server(cluster):
     """The gateway and the servers are cut off when the credential is revoked."""
     machine = start_tls_vm(cluster, "revoked")
     start_partition(list_hosts(cluster, "gateway-1", "storage"), list_hosts(cluster, "config"))
-    cluster.try_command("credential", "revoke", "revoked")
+    cluster.try_command("credential", "revoke", "revoked", "--force")
     assert wait_for_denial(machine)
 
 
 def test_revocation_succeeds_only_once_it_is_in_force(cluster):
     machine = start_tls_vm(cluster, "revoked")
     start_partition(list_hosts(cluster, "gateway-1", "storage"), list_hosts(cluster, "config"))
-    result = cluster.run_process("credential", "revoke", "revoked")
+    result = cluster.run_process("credential", "revoke", "revoked", "--force")
     assert result.returncode == 1 and "gateway-1 may still accept" in result.stderr
     end_partition()
     assert wait_until(lambda: cluster.try_command("credential", "revoke", "revoked"), IO_TIMEOUT)
@@ -119,7 +119,7 @@ def test_revocation_succeeds_while_a_gateway_and_a_server_are_down(cluster):
     create_tls_volume(cluster, "revoked")
     cluster.wait_for_health()
     cluster.kill("gateway-2", "storage-3")
-    assert cluster.try_command("credential", "revoke", "revoked")
+    assert cluster.try_command("credential", "revoke", "revoked", "--force")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,
@@ -128,7 +128,7 @@ def test_no_write_passes_when_a_gateway_returns_after_a_revocation(cluster):
     machine = start_tls_vm(cluster, "revoked")
     start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "config", "storage"))
     time.sleep(1)
-    cluster.run_command("credential", "revoke", "revoked")
+    cluster.run_command("credential", "revoke", "revoked", "--force")
     cluster.kill(*CONFIG_NODES)
     end_partition()
     assert not machine.try_write("x", 5)

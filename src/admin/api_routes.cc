@@ -27,10 +27,12 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"GET", "/v1/volumes", "list_volumes", "volume_list", "List one page of volumes"},
     {"POST", "/v1/volumes", "create_volume", "created", "Create volumes"},
     {"GET", "/v1/volumes/{name}", "show_volume", "volume", "Get a volume"},
-    {"PATCH", "/v1/volumes/{name}", "update_volume", "volume", "Grow a volume or set its limits"},
+    {"PATCH", "/v1/volumes/{name}", "update_volume", "volume", "Grow a volume, or set its limits, labels or protection"},
     {"DELETE", "/v1/volumes/{name}", "delete_volume", "deleted", "Delete volumes"},
     {"POST", "/v1/volumes/{name}/complete", "complete_volume", "volume",
      "Give an incomplete volume its final name"},
+    {"POST", "/v1/volumes/{name}/rename", "rename_volume", "volume",
+     "Rename a volume that has no client"},
     {"POST", "/v1/volumes/{name}/attach", "attach_volume", "volume",
      "Release a volume's owner on another gateway, and outdate its earlier clients"},
     {"POST", "/v1/volumes/{name}/handover", "hand_over_volume", "handover",
@@ -61,12 +63,19 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"DELETE", "/v1/credentials/{identity}", "revoke_credential", "empty", "Revoke a credential"},
     {"POST", "/v1/credentials/resume", "resume_credentials", "empty",
      "Resume credentials that a rebuild has suspended"},
+    {"GET", "/v1/tokens", "list_tokens", "token_list", "List the API tokens"},
+    {"POST", "/v1/tokens", "create_token", "token", "Add an API token"},
+    {"DELETE", "/v1/tokens/{name}", "revoke_token", "empty", "Revoke an API token"},
     {"GET", "/v1/settings", "get_settings", "settings", "Get the recovery settings"},
     {"PUT", "/v1/settings/{key}", "set_setting", "settings", "Override a recovery setting"},
     {"POST", "/v1/recovery/pause", "pause_recovery", "empty", "Pause recovery"},
     {"POST", "/v1/recovery/resume", "resume_recovery", "empty", "Resume recovery"},
     {"POST", "/v1/config/bootstrap", "bootstrap", "bootstrapped",
      "Initialize the empty metadata store of a new deployment"},
+    {"GET", "/v1/config/backup", "get_backup", "backup",
+     "Get one page of the metadata that a rebuild cannot restore, with the pre-shared keys"},
+    {"POST", "/v1/config/restore", "restore_record", "restored",
+     "Add one record of a backup to a rebuilt metadata store"},
     {"POST", "/v1/config/rebuild", "rebuild", "rebuilt",
      "Rebuild a lost or rolled-back metadata store from the storage servers"},
 });
@@ -145,8 +154,9 @@ std::optional<Json> match_path(const ApiRoute& route, const std::vector<std::str
 Result<Json> parse_fields(const std::string& query, const std::string& body) {
   bool is_nested = false;
   const auto skip_nested = [&](int depth, Json::parse_event_t, const Json&) {
-    is_nested = is_nested || depth > 1;
-    return depth <= 1;
+    constexpr int kMaxDepth = 2;  // Of the elements of a list.
+    is_nested = is_nested || depth > kMaxDepth;
+    return depth <= kMaxDepth;
   };
   Json fields = body.empty() ? Json::object() : Json::parse(body, skip_nested, false);
   if (!fields.is_object() || is_nested) {

@@ -13,7 +13,8 @@ inline constexpr const char* kCallerHeader = "catena-caller";
 
 // Call it before the request runs, so that a crash cannot hide a change. Returns the entry's
 // number.
-std::uint64_t log_change(const HttpRequest& http_request, admin::Request request);
+std::uint64_t log_change(const HttpRequest& http_request, const std::string& token_name,
+                         admin::Request request);
 void log_change_result(std::uint64_t number, const AdminResult& result);
 
 }  // namespace catena

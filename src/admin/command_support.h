@@ -20,6 +20,7 @@ struct CommandContext {
 
   AdminClient& client;
   bool is_json = false;
+  const ClusterConfig& cluster;
 };
 
 // A subcommand whose options fill in `request`.
@@ -77,6 +78,8 @@ void add_activity_commands(CLI::App& program);  // top, tenant usage, gateway re
 void add_volume_commands(CLI::App& program);
 void add_server_commands(CLI::App& program);
 void add_tenant_commands(CLI::App& program);
+void add_token_commands(CLI::App& program);
+void add_backup_commands(CLI::App& program);
 void add_recovery_commands(CLI::App& program);
 void add_status_command(CLI::App& program);
 

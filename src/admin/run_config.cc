@@ -89,7 +89,7 @@ struct AdminBackend {
   }
 
   [[nodiscard]] Status check_store() const {
-    const proto::ClusterRecord& cluster = service.get_committed_cluster();
+    const proto::ClusterRecord& cluster = service.get_committed().get_cluster();
     if (cluster.is_rolled_back()) {
       return make_error(ErrorCode::kFailedPrecondition, "{}", kRolledBackReason);
     }
@@ -125,7 +125,7 @@ struct AdminBackend {
                         "{} is not the config leader and does not know the health of "
                         "volumes and servers",
                         config.id);
-    const proto::ClusterRecord& cluster = service.get_committed_cluster();
+    const proto::ClusterRecord& cluster = service.get_committed().get_cluster();
     if (const Status status = check_store_for(request); !status) {
       reason = status.error().message;
     }
@@ -192,7 +192,8 @@ struct AdminBackend {
   const ReplicaMonitor& monitor;
 };
 
-Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend) {
+Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend,
+    std::shared_ptr<const TokenTable> tokens) {
   const NodeConfig& config = backend.config;
   const std::filesystem::path& token_file = config.credentials.admin_token_file;
   CATENA_RETURN_IF_ERROR(load_admin_token(token_file));
@@ -205,7 +206,7 @@ Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend)
     });
   };
   return HttpServer::start(config.get_own_replica().admin_address, get_tls_files(config),
-                           ApiHandler(token_file, post_request));
+                           ApiHandler(token_file, post_request, std::move(tokens)));
 }
 
 }  // namespace
@@ -231,7 +232,11 @@ Status run_config(const NodeConfig& config) {
   CATENA_ASSIGN_OR_RETURN(const auto store, EtcdStore::create(config, [&](Callback callback) {
                             loop->post(std::move(callback));
                           }));
+  const auto tokens = std::make_shared<TokenTable>();
+  const MetadataState* committed = nullptr;  // The loop runs no callback before it is set.
+  options.tokens_callback = [&] { tokens->replace_tokens(committed->get_tokens()); };
   ConfigService service(*loop, *transport, *store, std::move(options));
+  committed = &service.get_committed();
   for (const int signal_number : {SIGTERM, SIGINT}) {
     loop->handle_signal(signal_number, [&] { service.request_stop([&] { loop->stop(); }); });
   }
@@ -244,7 +249,7 @@ Status run_config(const NodeConfig& config) {
   };
   CATENA_ASSIGN_OR_RETURN(const auto monitor, ReplicaMonitor::start(config, stop_with_error));
   const AdminBackend backend{config, *loop, *store, service, *monitor};
-  CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(backend));
+  CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(backend, tokens));
   const auto collect = [&](MetricsWriter& writer) { backend.collect_metrics(writer); };
   CATENA_ASSIGN_OR_RETURN(const auto metrics, start_metrics_server(config.metrics_address,
                                                                    config.id, {{&*loop, collect}}));

@@ -1,6 +1,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <set>
 
 #include "admin/command_support.h"
 #include "base/assign_or_return.h"
@@ -57,6 +58,17 @@ std::string format_owner(const admin::VolumeInfo& volume) {
   return volume.health() == "unknown" ? "unknown" : "none";
 }
 
+std::string format_health(const admin::VolumeInfo& volume) {
+  return volume.io_problem().empty() ? volume.health()
+                                     : fmt::format("{} ({})", volume.health(), volume.io_problem());
+}
+
+void print_warning(const std::string& warning) {
+  if (!warning.empty()) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
+
 void print_volume(const admin::Request& /*request*/, const admin::Response& response) {
   const admin::VolumeInfo& volume = response.volume();
   std::vector<TableRow> rows({
@@ -69,13 +81,24 @@ void print_volume(const admin::Request& /*request*/, const admin::Response& resp
                                               format_size(volume.pending_size_bytes())),
                             format_used_size(volume), volume.read_only() ? ", read-only" : "")},
       {"Health:",
-       fmt::format("{}, reachable copies: {}", volume.health(), format_copy_count(volume))},
+       fmt::format("{}, reachable copies: {}", format_health(volume), format_copy_count(volume))},
       {"Chain:", fmt::format("{} (epoch {})", format_chain(volume), volume.epoch())},
       {"Retained:", join_names(volume.retained())},
       {"Limits:", format_limits(volume)},
       {"Attached:", join_names(volume.attached_gateways())},
       {"Owner:", format_owner(volume)},
   });
+  if (volume.deletion_protection()) {
+    rows.push_back({"Protected:", "from deletion"});
+  }
+  std::set<std::string> labels;
+  for (const auto& label : volume.labels()) {
+    labels.insert(label.first + "=" + label.second);
+  }
+  if (!labels.empty()) {
+    rows.push_back({"Labels:", absl::StrJoin(labels, ", ")});
+  }
+  print_warning(volume.warning());
   if (!volume.data_loss().empty()) {
     rows.push_back({"Data loss:", volume.data_loss()});
   }
@@ -96,6 +119,21 @@ void add_limit_options(const AdminCommand& command, Request* request) {
   command.app.add_flag_function(
       "--read-only,!--read-write", [=](std::int64_t count) { request->set_read_only(count > 0); },
       "Whether the export refuses writes");
+}
+
+template <typename Request>
+void add_label_options(const AdminCommand& command, Request* request) {
+  command.app
+      .add_option_function<std::vector<std::string>>(
+          "--label",
+          [=](const auto& labels) { request->mutable_labels()->Add(labels.begin(), labels.end()); },
+          "Set a label; may be repeated")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command.app.add_flag_function(
+      "--protect,!--unprotect",
+      [=](std::int64_t count) { request->set_deletion_protection(count > 0); },
+      "Whether its deletion is refused, even with --force");
 }
 
 template <typename Request>
@@ -127,10 +165,12 @@ void add_create_command(CLI::App& group) {
   add_volume_count_option(command, create);
   command.app.add_option("--tenant", *create->mutable_tenant(), "Owner; \"default\" if omitted");
   add_limit_options(command, create);
+  add_label_options(command, create);
   command.set_action([=](const CommandContext& context, admin::Request& request) -> Status {
     const Duration timeout = AdminClient::kDefaultTimeout +
                              kTimeoutPerVolume * static_cast<std::uint32_t>(create->count());
     CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request, timeout));
+    print_warning(response.created().warning());
     context.report(response,
                    fmt::format("Created {} ({})", format_names(create->name(), create->count()),
                                format_size(create->size_bytes())));
@@ -162,7 +202,7 @@ Status list_volumes(const CommandContext& context, admin::Request& request) {
         json.add_element(volume);
       } else {
         rows.push_back({volume.name(), volume.tenant(), format_size(volume.size_bytes()),
-                        format_used_size(volume), volume.health(), format_copy_count(volume),
+                        format_used_size(volume), format_health(volume), format_copy_count(volume),
                         format_chain(volume)});
       }
     }
@@ -177,8 +217,10 @@ void add_list_command(CLI::App& group) {
   auto* list = command.request->mutable_list_volumes();
   command.app.add_option("--tenant", *list->mutable_tenant(), "Only this tenant's volumes");
   command.app.add_option("--search", *list->mutable_search(), "A part of the name or the tenant");
+  command.app.add_option("--label", *list->mutable_label(), "Only those with KEY=VALUE, or KEY");
   command.app.add_flag_callback(
-      "--unhealthy", [=] { list->set_unhealthy_only(true); }, "Only volumes that are not healthy");
+      "--unhealthy", [=] { list->set_unhealthy_only(true); },
+      "Only volumes that are not healthy, or whose I/O waits or fails");
   command.set_action(list_volumes);
 }
 
@@ -203,11 +245,30 @@ void add_resize_command(CLI::App& group) {
 }
 
 void add_update_command(CLI::App& group) {
-  const AdminCommand command(group, "update", "Set the limits of a volume or make it read-only");
+  const AdminCommand command(group, "update", "Set the limits, labels or protection of a volume, or make it read-only");
   auto* update = command.request->mutable_update_volume();
   command.add_argument("name", update->mutable_name(), kNameHelp);
   add_limit_options(command, update);
+  add_label_options(command, update);
+  command.app
+      .add_option_function<std::vector<std::string>>(
+          "--remove-label",
+          [=](const auto& keys) { update->mutable_remove_labels()->Add(keys.begin(), keys.end()); },
+          "Remove a label; may be repeated")
+      ->type_name("KEY")
+      ->allow_extra_args(false);
   command.set_printer(print_volume);
+}
+
+void add_rename_command(CLI::App& group) {
+  const AdminCommand command(group, "rename", "Rename a volume that has no client");
+  auto* rename = command.request->mutable_rename_volume();
+  command.add_argument("name", rename->mutable_name(), kNameHelp);
+  command.add_argument("new_name", rename->mutable_new_name(), "Its new name");
+  command.set_printer([=](const auto&, const admin::Response& response) {
+    fmt::print("Renamed volume {} to {}; its machines now need the export name {}:{}\n",
+               rename->name(), rename->new_name(), rename->new_name(), response.volume().id());
+  });
 }
 
 void add_delete_command(CLI::App& group) {
@@ -376,7 +437,7 @@ void add_volume_commands(CLI::App& program) {
   CLI::App& group = get_command_group(program, "volume", "Manage volumes");
   for (const auto add_command :
        {add_create_command, add_list_command, add_show_command, add_resize_command,
-        add_update_command, add_delete_command, add_ownership_commands, add_explain_command,
+        add_update_command, add_rename_command, add_delete_command, add_ownership_commands, add_explain_command,
         add_confirm_command, add_salvage_command}) {
     add_command(group);
   }

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/probe.h"
+#include "config/api/authorization.h"
 #include "config/gateways/gateway_directory.h"
 #include "config/leader.h"
 #include "config/liveness/reachability_monitor.h"
@@ -69,7 +70,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   void handle_admin_request(const admin::Request& request, AdminCallback callback) {
     ++counters_.request_count;
     if (leader_) {
-      leader_->handle_admin_request(request, std::move(callback));
+      run_authorized(request, std::move(callback),
+                     std::bind_front(&Leader::handle_admin_request, leader_.get()));
     } else if (leader_id_ == NodeId::kNone) {
       callback(make_error(ErrorCode::kUnavailable, "{} knows no config leader", options_.self));
     } else {
@@ -83,11 +85,16 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       return make_error(ErrorCode::kUnavailable, "{} has not loaded the config store",
                         options_.self);
     }
-    if (!leader_) {
-      return answer_from_committed_state({options_, committed_, gateways_}, request);
-    }
     AdminResult result;  // The leader answers a query before it returns.
-    handle_admin_request(request, [&result](AdminResult value) { result = std::move(value); });
+    AdminCallback set_result = [&result](AdminResult value) { result = std::move(value); };
+    if (leader_) {
+      handle_admin_request(request, std::move(set_result));
+    } else {
+      run_authorized(request, std::move(set_result),
+                     [this](const admin::Request& query, AdminCallback callback) {
+                       callback(answer_from_committed_state({options_, committed_, gateways_}, query));
+                     });
+    }
     return result;
   }
 
@@ -115,6 +122,12 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     return {loop_, transport_, store_, options_, committed_, gateways_, counters_};
   }
 
+  void run_authorized(const admin::Request& request, AdminCallback callback,
+                      absl::FunctionRef<void(const admin::Request&, AdminCallback)> run) {
+    const bool is_current = leader_ ? !leader_->is_store_unchecked() : is_store_current();
+    run_authorized_request(committed_, is_current, request, std::move(callback), run);
+  }
+
   void stop_when_idle(Callback on_stopped, TimePoint deadline) {
     stop_timer_.start(
         kStopPollInterval, [this, on_stopped = std::move(on_stopped), deadline]() mutable {
@@ -130,6 +143,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     if (!leader_) {
       publish_changes(committed_.load_snapshot(entries));
       gateways_.publish_missing_volumes();
+      options_.tokens_callback();
       has_snapshot_ = true;
       for (const auto& [gateway, request_id] : std::exchange(early_request_ids_, {})) {
         gateways_.reject_request(gateway, request_id, kMinRetryAfter);
@@ -157,6 +171,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
 
   std::vector<VolumeId> apply_commit(const MetadataBatch& changes) override {
     std::vector<VolumeId> changed = committed_.apply_changes(changes);
+    if (std::ranges::any_of(changes, [](const MetadataChange& change) {
+          return change.key.starts_with(kTokenPrefix);
+        })) {
+      options_.tokens_callback();
+    }
     status_.set_has_seen_commit(true);
     // The operator may replace a store that is rolled back with the current one.
     if (const proto::ClusterRecord& cluster = committed_.get_cluster(); !cluster.is_rolled_back()) {
@@ -532,8 +551,8 @@ void ConfigService::request_stop(Callback on_stopped) {
   implementation_->request_stop(std::move(on_stopped));
 }
 
-const proto::ClusterRecord& ConfigService::get_committed_cluster() const {
-  return implementation_->get_committed().get_cluster();
+const MetadataState& ConfigService::get_committed() const {
+  return implementation_->get_committed();
 }
 
 NodeId ConfigService::get_leader() const { return implementation_->get_leader(); }

@@ -13,6 +13,8 @@
 
 namespace catena {
 
+class MetadataState;
+
 // One replica of the config service. Performs no I/O. Not thread-safe: every call is made on the
 // thread of `loop`.
 class ConfigService {
@@ -35,7 +37,7 @@ class ConfigService {
   // Runs `on_stopped` once this replica can exit without stalling a chain, or after a timeout.
   void request_stop(Callback on_stopped);
 
-  [[nodiscard]] const proto::ClusterRecord& get_committed_cluster() const;
+  [[nodiscard]] const MetadataState& get_committed() const;
   // Returns the leader as far as this replica knows, or kNone.
   [[nodiscard]] NodeId get_leader() const;
   // Returns whether this replica leads on a store whose rollback nobody could have revealed yet, or

@@ -3,7 +3,12 @@
 #include "base/checksum.h"
 #include "config/api/admin_servers.h"
 #include "config/api/admin_tenants.h"
+#include "config/api/admin_tokens.h"
 #include "config/api/admin_volumes.h"
+#include "config/api/authorization.h"
+#include "config/api/metadata_restore.h"
+#include "config/api/volume_renaming.h"
+#include "config/catalog/tokens.h"
 #include "config/api/incomplete_volumes.h"
 #include "config/api/revocation_delivery.h"
 #include "config/api/revocation_guard.h"
@@ -45,6 +50,10 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
   } else if (Status status = admit_change(); !status) {
     callback(std::unexpected(std::move(status.error())));
   } else if (request.has_get_write_position()) {
+    if (Status scope = check_tenant_scope(context_.catalog, request); !scope) {
+      callback(std::unexpected(std::move(scope.error())));
+      return;
+    }
     run_operation(context_.chains.start_write_position_query(request.get_write_position()),
                   std::move(callback));
   } else {
@@ -74,10 +83,12 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
     case admin::Request::kListTop:
       return list_top(zone_, request.list_top());
     case admin::Request::kListUsage:
-      return list_usage(zone_, &zone_.guests);
+      return list_usage(zone_, get_tenant_scope(zone_.committed, request), &zone_.guests);
     case admin::Request::kListCredentials:
-      return list_credentials(zone_.committed, "", &zone_.guests);
+      return list_credentials(zone_.committed, get_tenant_scope(zone_.committed, request), &zone_.guests);
     case admin::Request::kListTenants:
+    case admin::Request::kListTokens:
+    case admin::Request::kGetBackup:
     case admin::Request::kGetSettings:
       return answer_from_committed_state(zone_, request);
     case admin::Request::kGetStatus:
@@ -115,6 +126,8 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
       return start_volume_update(context_, request.update_volume());
     case admin::Request::kDeleteVolume:
       return start_volume_deletion(context_, request.delete_volume());
+    case admin::Request::kRenameVolume:
+      return start_volume_renaming(context_, request.rename_volume());
     case admin::Request::kHandOverVolume:
       return start_volume_handover(context_, request.hand_over_volume());
     case admin::Request::kAttachVolume:
@@ -155,6 +168,12 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return add_credential(context_.catalog, request.add_credential());
     case admin::Request::kResumeCredentials:
       return resume_credentials(context_.catalog, request.resume_credentials());
+    case admin::Request::kCreateToken:
+      return create_token(context_.catalog, request.create_token());
+    case admin::Request::kRevokeToken:
+      return revoke_token(context_.catalog, request.revoke_token());
+    case admin::Request::kRestoreRecord:
+      return restore_record(context_, request.restore_record());
     case admin::Request::kSetSetting:
       return set_setting(context_, request.set_setting().key(), request.set_setting().value());
     case admin::Request::kPauseRecovery:
@@ -173,6 +192,7 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
 }
 
 void AdminDispatcher::poll_request(std::list<PendingRequest>::iterator request) {
+  former_names_.release_names();
   std::optional<AdminResult> result = request->operation();
   if (!result) {
     if (!poll_timer_.is_running()) {

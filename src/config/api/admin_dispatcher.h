@@ -4,6 +4,7 @@
 
 #include "config/api/admin_context.h"
 #include "config/api/request_log.h"
+#include "config/api/volume_renaming.h"
 #include "config/common/admin_operation.h"
 
 namespace catena::config {
@@ -37,6 +38,7 @@ class AdminDispatcher {
   const AdminContext& context_;
   const ZoneView& zone_ = context_.zone;
   RequestLog request_log_;
+  FormerNames former_names_{context_};
   std::list<PendingRequest> requests_;
   Timer poll_timer_;
   ServiceCounters& counters_;

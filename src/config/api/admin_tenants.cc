@@ -8,6 +8,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
+#include "config/api/admin_tokens.h"
 #include "config/catalog/volume_ids.h"
 #include "config/status/admin_committed.h"
 
@@ -92,6 +93,18 @@ Status check_quota(const Catalog& catalog, std::string_view tenant, std::uint64_
   return {};
 }
 
+Status check_own_credential(const Catalog& catalog, const std::string& identity,
+                            const std::string& tenant) {
+  const TenantState* owner = find_credential_owner(catalog, identity);
+  const auto revocation = catalog.get_revocations().find(identity);
+  if (owner != nullptr ? owner->record.name() == tenant
+                       : revocation != catalog.get_revocations().end() &&
+                             revocation->second.tenant() == tenant) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotFound, "credential {} does not exist", quote_text(identity));
+}
+
 bool is_active_credential(const Catalog& catalog, const std::string& identity) {
   const TenantState* tenant = find_credential_owner(catalog, identity);
   return tenant != nullptr && std::ranges::count(tenant->record.credentials(), identity,
@@ -104,6 +117,7 @@ AdminResult set_tenant(Catalog& catalog, const admin::SetTenantRequest& request)
   if (const Result<const TenantState*> tenant = find_tenant(catalog, request.name())) {
     record = (*tenant)->record;
   } else {
+    CATENA_RETURN_IF_ERROR(check_name_unreserved(catalog, request.name(), request.name()));
     // The revision alone repeats in a store that was lost or restored.
     record.set_id(std::max(catalog.allocate_revision(), get_clock_id(catalog.options)));
   }
@@ -131,6 +145,7 @@ AdminResult delete_tenant(Catalog& catalog, const admin::TenantName& request) {
 AdminResult add_credential(Catalog& catalog, const admin::AddCredentialRequest& request) {
   CATENA_ASSIGN_OR_RETURN(const TenantState* tenant, find_tenant(catalog, request.tenant()));
   CATENA_RETURN_IF_ERROR(validate_name("credential", request.identity()));
+  CATENA_RETURN_IF_ERROR(check_name_unreserved(catalog, request.identity(), request.tenant()));
   const std::string& key = request.pre_shared_key();
   if (!key.empty() &&
       (key.size() % 2 != 0 || key.size() < 2 * kMinKeyBytes || key.size() > 2 * kMaxKeyBytes ||
@@ -220,6 +235,39 @@ AdminResult resume_credentials(Catalog& catalog, const admin::ResumeCredentialsR
     }
   }
   return make_empty_response();
+}
+
+Result<bool> merge_saved_tenant(Catalog& catalog, const proto::TenantRecord& saved) {
+  CATENA_RETURN_IF_ERROR(validate_name("tenant", saved.name()));
+  const Result<const TenantState*> tenant = find_tenant(catalog, saved.name());
+  if (tenant ? (*tenant)->record.id() != saved.id()
+             : catalog.committed.get_deleted_names().contains(
+                   make_tenant_history_name(saved.name()))) {
+    return false;
+  }
+  const proto::TenantRecord previous = tenant ? (*tenant)->record : proto::TenantRecord();
+  proto::TenantRecord record = previous;
+  record.set_name(saved.name());
+  record.set_id(saved.id());
+  if (record.quota_bytes() == 0) {
+    record.set_quota_bytes(saved.quota_bytes());
+  }
+  for (const Credentials* credentials : list_credential_sets(saved)) {
+    for (const proto::TenantCredential& credential : *credentials) {
+      CATENA_RETURN_IF_ERROR(validate_name("credential", credential.identity()));
+      if (credential.tenant() == saved.name() &&
+          !catalog.get_revocations().contains(credential.identity()) &&
+          find_credential_owner(catalog, credential.identity()) == nullptr) {
+        CATENA_RETURN_IF_ERROR(check_credential_capacity(catalog.get_tenants(), credential));
+        *record.add_suspended_credentials() = credential;
+      }
+    }
+  }
+  if (record.SerializeAsString() == previous.SerializeAsString()) {
+    return false;
+  }
+  catalog.write_tenant(record);
+  return true;
 }
 
 }  // namespace catena::config

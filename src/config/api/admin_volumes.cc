@@ -8,6 +8,7 @@
 #include "base/assign_or_return.h"
 #include "base/units.h"
 #include "config/api/admin_tenants.h"
+#include "config/api/admin_tokens.h"
 #include "config/api/incomplete_volumes.h"
 #include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
@@ -15,8 +16,10 @@
 #include "config/chains/rollback_policy.h"
 #include "config/chains/volume_controller.h"
 #include "config/chains/witness_wait.h"
+#include "config/common/volume_labels.h"
 #include "config/rebuild/missed_specs.h"
 #include "config/status/admin_reports.h"
+#include "config/status/size_warning.h"
 
 namespace catena::config {
 namespace {
@@ -114,6 +117,7 @@ class VolumeCreation {
     if (pending_.empty()) {
       admin::Response response;
       response.mutable_created()->set_created_count(names_.get_size());
+      response.mutable_created()->set_warning(describe_size_risk(zone_, request_.size_bytes()));
       response.mutable_created()->set_incomplete_name(request_.incomplete() ? names_.name : "");
       return response;
     }
@@ -178,6 +182,10 @@ class VolumeCreation {
     spec.set_iops_limit(request_.iops_limit());
     spec.set_bandwidth_limit(request_.bandwidth_limit());
     spec.set_burst_seconds(request_.burst_seconds());
+    spec.set_has_deletion_protection(request_.deletion_protection());
+    if (!request_.labels().empty()) {
+      *record.mutable_labels()->mutable_entries() = request_.labels();
+    }
     context_.catalog.assign_name(spec, name);
     return context_.chains.create_volume(std::move(record));
   }
@@ -212,31 +220,11 @@ class VolumeCreation {
   TimePoint progress_time_ = start_time_;
 };
 
-Status check_detached(const ZoneView& zone, const std::vector<VolumeId>& ids) {
-  for (const VolumeId id : ids) {
-    const VolumeState* volume = zone.find_volume(id);
-    if (volume == nullptr) {
-      continue;
-    }
-    if (const std::vector<NodeId> gateways = list_attached_gateways(zone.chains, *volume);
-        !gateways.empty()) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "volume {} is attached on {}{}; use --force to delete it anyway",
-          quote_text(volume->record.volume().spec().name()), fmt::join(gateways, ", "),
-          volume->owner_gateway == NodeId::kNone
-              ? ""
-              : ", and owned by " + describe_owner(zone.chains, *volume).description());
-    }
-    CATENA_RETURN_IF_ERROR(check_unreported_clients(zone.chains, *volume));
-    const proto::Volume& record = volume->record.volume();
-    if (!record.is_deleted() && volume->session_position.first < record.epoch()) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "volume {} may be attached, because no server of its chain has reported its "
-          "owner; use --force to delete it anyway",
-          quote_text(record.spec().name()));
-    }
+Status check_unprotected(const proto::VolumeSpec& spec) {
+  if (spec.has_deletion_protection()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {} is protected from deletion; see `catena volume update --unprotect`",
+                      quote_text(spec.name()));
   }
   return {};
 }
@@ -275,6 +263,9 @@ void apply_update(const admin::UpdateVolumeRequest& request, proto::VolumeRecord
   }
   if (request.has_burst_seconds()) {
     spec.set_burst_seconds(request.burst_seconds());
+  }
+  if (request.has_deletion_protection()) {
+    spec.set_has_deletion_protection(request.deletion_protection());
   }
   record_updated_settings(record, request);
 }
@@ -384,6 +375,35 @@ AdminOperation wait_until_resumed(const AdminContext& context, const VolumeState
 
 }  // namespace
 
+Status check_detached(const ZoneView& zone, const std::vector<VolumeId>& ids) {
+  for (const VolumeId id : ids) {
+    const VolumeState* volume = zone.find_volume(id);
+    if (volume == nullptr) {
+      continue;
+    }
+    if (const std::vector<NodeId> gateways = list_attached_gateways(zone.chains, *volume);
+        !gateways.empty()) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "volume {} is attached on {}{}; use --force to delete it anyway",
+          quote_text(volume->record.volume().spec().name()), fmt::join(gateways, ", "),
+          volume->owner_gateway == NodeId::kNone
+              ? ""
+              : ", and owned by " + describe_owner(zone.chains, *volume).description());
+    }
+    CATENA_RETURN_IF_ERROR(check_unreported_clients(zone.chains, *volume));
+    const proto::Volume& record = volume->record.volume();
+    if (!record.is_deleted() && volume->session_position.first < record.epoch()) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "volume {} may be attached, because no server of its chain has reported its "
+          "owner; use --force to delete it anyway",
+          quote_text(record.spec().name()));
+    }
+  }
+  return {};
+}
+
 std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target) {
   return list_named_volumes(catalog, {target.name, std::min(target.count, kMaxVolumesPerRequest)});
 }
@@ -396,6 +416,11 @@ Result<AdminOperation> start_volume_creation(const AdminContext& context,
   CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
   if (request.tenant().empty()) {
     request.set_tenant(std::string(kDefaultTenant));
+  }
+  CATENA_RETURN_IF_ERROR(check_name_unreserved(context.catalog, request.name(), request.tenant()));
+  if (request.deletion_protection() || !request.labels().empty()) {
+    CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a protection or label"));
+    CATENA_ASSIGN_OR_RETURN(*request.mutable_labels(), change_labels({}, request.labels(), {}));
   }
   if (request.incomplete()) {
     if (request.count() != 0 || request.request_id() == 0) {
@@ -426,6 +451,9 @@ Result<AdminOperation> start_volume_deletion(const AdminContext& context,
   if (ids.empty()) {
     return std::unexpected(find_named_volume(zone.chains, names.get_name(0)).error());
   }
+  for (const VolumeId id : ids) {
+    CATENA_RETURN_IF_ERROR(check_unprotected(context.catalog.get_volume(id).volume().spec()));
+  }
   admin::Response response;
   response.mutable_deleted()->set_deleted_count(ids.size());
   return [&context, &zone, ids = std::move(ids), response, is_allowed = request.force(),
@@ -440,6 +468,7 @@ Result<AdminOperation> start_volume_deletion(const AdminContext& context,
       const VolumeState* volume = zone.find_volume(ids.back());
       ids.pop_back();
       if (volume != nullptr && !volume->record.volume().is_deleted()) {
+        CATENA_RETURN_IF_ERROR(check_unprotected(volume->record.volume().spec()));
         context.catalog.reserve_name(volume->id, list_last_members(*volume));
         context.chains.delete_volume(volume->id);
       }
@@ -464,9 +493,22 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
     const std::uint64_t growth = request.size_bytes() - size_bytes;
     CATENA_RETURN_IF_ERROR(check_quota(context.catalog, spec.tenant(), growth));
   }
+  if (request.deletion_protection() || !request.labels().empty()) {
+    CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a protection or label"));
+  }
+  CATENA_ASSIGN_OR_RETURN(
+      Labels labels,
+      change_labels(volume->record.labels().entries(), request.labels(), request.remove_labels()));
   context.catalog.change_volume(
       volume->id, VolumeWrite::kForMembers,
-      [&](proto::VolumeRecord& record) { apply_update(request, record); });
+      [&](proto::VolumeRecord& record) {
+        apply_update(request, record);
+        if (labels.empty()) {
+          record.clear_labels();
+        } else {
+          *record.mutable_labels()->mutable_entries() = std::move(labels);
+        }
+      });
   // A gateway that is cut off gets the read-only flag from the chain.
   auto is_updated =
       [&context, &zone, needs_chain = request.has_read_only() || request.has_size_bytes(),
@@ -484,7 +526,14 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
     }
     return needs_chain ? wait_for_chain(context, current, start_time, "updated") : true;
   };
-  return wait_for_volume(zone, volume->id, is_updated);
+  return [warning = describe_size_risk(zone, request.size_bytes()),
+          operation = wait_for_volume(zone, volume->id, is_updated)]() mutable {
+    std::optional<AdminResult> result = operation();
+    if (result && *result) {
+      (*result)->mutable_volume()->set_warning(warning);
+    }
+    return result;
+  };
 }
 
 Result<AdminOperation> start_volume_attachment(const AdminContext& context,

@@ -24,4 +24,7 @@ Result<AdminOperation> start_volume_handover(const AdminContext& context,
 Result<AdminOperation> confirm_witness(const AdminContext& context,
                                        const admin::ConfirmWitnessRequest& request);
 
+// Fails if one of the volumes has a client, or may have one.
+Status check_detached(const ZoneView& zone, const std::vector<VolumeId>& ids);
+
 }  // namespace catena::config

@@ -6,7 +6,6 @@
 #include "config/status/admin_reports.h"
 
 namespace catena::config {
-namespace {
 
 Status check_name_free(const ZoneView& zone, const std::string& name) {
   if (zone.catalog.get_volume_names().contains(name)) {
@@ -14,8 +13,6 @@ Status check_name_free(const ZoneView& zone, const std::string& name) {
   }
   return {};
 }
-
-}  // namespace
 
 Status prepare_incomplete_volume(const AdminContext& context, const std::string& final_name,
                                  std::uint64_t request_id) {
@@ -27,6 +24,7 @@ Status prepare_incomplete_volume(const AdminContext& context, const std::string&
        named != zone.catalog.get_volume_names().end() && named->first.starts_with(prefix);
        ++named) {
     if (named->first != make_incomplete_name(final_name, request_id) &&
+        !context.catalog.get_volume(named->second).volume().spec().has_deletion_protection() &&
         zone.gateways.get_attached_gateways(named->second).empty() &&
         !may_be_complete(context.catalog, context.catalog.get_volume(named->second))) {
       abandoned_ids.push_back(named->second);

@@ -9,6 +9,8 @@
 // The operator requests about incomplete volumes (catalog/volume_names.h).
 namespace catena::config {
 
+Status check_name_free(const ZoneView& zone, const std::string& name);
+
 // Fails if `final_name` is taken. Otherwise deletes the unattached incomplete volumes that requests
 // other than `request_id` created for it.
 Status prepare_incomplete_volume(const AdminContext& context, const std::string& final_name,

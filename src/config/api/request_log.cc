@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.h"
+#include "config/api/authorization.h"
 #include "config/api/expected_id.h"
 
 namespace catena::config {
@@ -15,8 +16,10 @@ constexpr const char* kResultSuffix = "/result";
 constexpr int kExpiryChecksPerRequest = 8;
 
 // The checksum keeps a key that is reused for another request from returning the wrong result.
+// Each token has its own keys.
 std::string make_request_id(const admin::Request& request) {
-  return fmt::format("{}/{:08x}", request.idempotency_key(),
+  return fmt::format("{}{}{}/{:08x}", request.token_sha256(),
+                     request.token_sha256().empty() ? "" : ":", request.idempotency_key(),
                      compute_crc32c(to_bytes(request.SerializeAsString())));
 }
 
@@ -47,7 +50,9 @@ RequestLog::Entry& RequestLog::get_or_add_entry(const std::string& id) {
 
 AdminOperation RequestLog::start_attempt(const admin::Request& request,
                                          const std::function<AdminOperation()>& start_change) {
-  const Result<bool> has_target = check_expected_id(catalog_, request);
+  const Status scope = check_tenant_scope(catalog_, request);
+  const Result<bool> has_target = 
+      scope ? check_expected_id(catalog_, request) : std::unexpected(scope.error());
   const auto start_operation = [&] {
     return has_target ? start_change()
                       : make_finished_operation(std::unexpected(has_target.error()));

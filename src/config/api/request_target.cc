@@ -8,6 +8,8 @@ std::optional<RequestTarget> find_request_target(const admin::Request& request) 
       return {{.name = request.delete_volume().name(), .count = request.delete_volume().count()}};
     case admin::Request::kUpdateVolume:
       return {{.name = request.update_volume().name()}};
+    case admin::Request::kRenameVolume:
+      return {{.name = request.rename_volume().name()}};
     case admin::Request::kAttachVolume:
       return {{.name = request.attach_volume().name()}};
     case admin::Request::kHandOverVolume:

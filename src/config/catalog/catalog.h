@@ -140,7 +140,13 @@ class Catalog {
   // under its name until one of `last_members` has deleted its replica, so the name stays reserved
   // until then. Also records the name's history for its next volume.
   void reserve_name(VolumeId id, const ServerList& last_members);
-  // Returns false while a deleted volume reserves `name`, and fails once that has lasted for long
+  // Gives the volume the free `name`. A gateway that has missed this can open the volume under its
+  // former name, so that stays reserved until release_former_name.
+  void rename_volume(VolumeId id, const std::string& name);
+  // The reserved former names, each with the credentials revision that includes the renaming.
+  [[nodiscard]] const auto& get_former_names() const { return former_names_; }
+  void release_former_name(const std::string& name);
+  // Returns false while a deleted or renamed volume reserves `name`, and fails once that has lasted for long
   // since `wait_start_time`.
   Result<bool> is_name_released(const std::string& name, TimePoint wait_start_time);
   // Returns whether an earlier volume, or for a tenant's history name a tenant, may have had
@@ -155,6 +161,12 @@ class Catalog {
   // By the credential's identity.
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
   void write_revocation(const std::string& identity, const std::string& tenant);
+
+  // API tokens, in tokens.cc.
+
+  [[nodiscard]] const TokenRecords& get_tokens() const { return tokens_; }
+  void write_token(const std::string& sha256, const proto::TokenRecord& record);
+  void revoke_tokens(absl::FunctionRef<bool(const admin::TokenInfo&)> is_selected);
 
   // The records that are read from `committed`.
 
@@ -205,6 +217,7 @@ class Catalog {
   void write_server(const proto::ServerRecord& record);
   void load_volume(VolumeId id, const proto::VolumeRecord& record);
   void update_listing(VolumeId id, VolumeEntry& entry);
+  void record_name_history(const proto::VolumeSpec& spec, std::uint64_t rename_revision);
   void start_id_range();
   void require_rebuild() const;
 
@@ -224,9 +237,11 @@ class Catalog {
   VolumeNames volume_names_;
   absl::btree_map<std::string, NameReservation> reserved_names_;  // Of deleted volumes.
   std::map<std::string, proto::NameRecord> deleted_names_ = committed.get_deleted_names();
+  std::map<std::string, std::uint64_t> former_names_ = list_former_names(committed);
 
   TenantStates tenants_ = load_tenants(committed);
   std::map<std::string, proto::RevocationRecord> revocations_ = committed.get_revocations();
+  TokenRecords tokens_ = committed.get_tokens();
 };
 
 // Returns the configured recovery settings with the overrides in `cluster`.

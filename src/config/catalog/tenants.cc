@@ -4,14 +4,16 @@
 
 namespace catena::config {
 
-TenantStates load_tenants(const MetadataState& committed) {
+TenantStates load_tenants(const MetadataState& committed, std::string_view scope) {
   TenantStates tenants;
-  tenants[std::string(kDefaultTenant)].record.set_name(std::string(kDefaultTenant));
-  for (const auto& [name, record] : committed.get_tenants()) {
+  if (scope.empty() || scope == kDefaultTenant) {
+    tenants[std::string(kDefaultTenant)].record.set_name(std::string(kDefaultTenant));
+  }
+  for (const auto& [name, record] : select_tenants(committed.get_tenants(), scope)) {
     tenants[name].record = record;
   }
   // After a rebuild a tenant may have volumes and no record.
-  for (const auto& [name, usage] : committed.get_tenant_usages()) {
+  for (const auto& [name, usage] : select_tenants(committed.get_tenant_usages(), scope)) {
     tenants[name].record.set_name(name);
   }
   return tenants;

@@ -29,8 +29,9 @@ auto select_tenants(const Map& entries, std::string_view tenant) {
   return std::ranges::subrange(begin, end);
 }
 
-// Returns the committed tenants and the default one, without their volumes.
-TenantStates load_tenants(const MetadataState& committed);
+// Returns the committed tenants and the default one, without their volumes. A `scope` that is not
+// empty selects one of them.
+TenantStates load_tenants(const MetadataState& committed, std::string_view scope = {});
 
 // A rebuild suspends every credential, because the store may have forgotten its revocation.
 std::size_t count_suspended_credentials(const TenantStates& tenants);

@@ -35,15 +35,52 @@ bool may_be_complete(const Catalog& catalog, const proto::VolumeRecord& record) 
   return record.has_adopted_spec() && !catalog.list_missed_servers().empty();
 }
 
+std::map<std::string, std::uint64_t> list_former_names(const MetadataState& committed) {
+  std::map<std::string, std::uint64_t> names;
+  for (const auto& [name, record] : committed.get_deleted_names()) {
+    if (record.rename_revision() != 0) {
+      names.emplace(name, record.rename_revision());
+    }
+  }
+  return names;
+}
+
+void Catalog::record_name_history(const proto::VolumeSpec& spec, std::uint64_t rename_revision) {
+  proto::NameRecord& name = deleted_names_[spec.name()];
+  name.set_tenant(spec.tenant());
+  name.set_tenant_id(spec.tenant_id());
+  *name.mutable_history() = spec.name_history();
+  name.set_rename_revision(rename_revision);
+  committer_.write(make_name_key(spec.name()), name);
+}
+
+void Catalog::rename_volume(VolumeId id, const std::string& name) {
+  const proto::VolumeSpec former = get_volume(id).volume().spec();
+  const std::uint64_t revision = allocate_revision();
+  former_names_[former.name()] = revision;
+  record_name_history(former, revision);
+  change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
+    record.mutable_volume()->mutable_spec()->clear_name_history();
+    assign_name(*record.mutable_volume()->mutable_spec(), name);
+  });
+  // This raises the credentials revision, which every gateway acknowledges.
+  proto::TenantRecord tenant = tenants_.at(former.tenant()).record;
+  tenant.set_name(former.tenant());
+  write_tenant(tenant);
+}
+
+void Catalog::release_former_name(const std::string& name) {
+  proto::NameRecord& record = deleted_names_.at(name);
+  record.clear_rename_revision();
+  committer_.write(make_name_key(name), record);
+  former_names_.erase(name);
+}
+
 void Catalog::reserve_name(VolumeId id, const ServerList& last_members) {
   proto::VolumeRecord& record = volumes_.at(id)->record;
   const proto::VolumeSpec& spec = record.volume().spec();
   if (!is_incomplete_name(spec.name())) {
-    proto::NameRecord& name = deleted_names_[spec.name()];
-    name.set_tenant(spec.tenant());
-    name.set_tenant_id(spec.tenant_id());
-    *name.mutable_history() = spec.name_history();
-    committer_.write(make_name_key(spec.name()), name);
+    record_name_history(spec, 0);
   }
   if (record.volume().epoch() == 0) {
     return;
@@ -59,6 +96,15 @@ Result<bool> Catalog::is_name_released(const std::string& name, TimePoint wait_s
   if (term > 1 && get_time() < start_time + (2 * kAuthorityDuration) &&
       deleted_names_.contains(name)) {
     return false;
+  }
+  if (former_names_.contains(name)) {
+    if (get_time() - wait_start_time <= kReleaseTimeout) {
+      return false;
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a gateway may still know a renamed volume as {}; start or remove the "
+                      "gateways that `catena status` names, or choose another name",
+                      quote_text(name));
   }
   const auto entry = reserved_names_.find(name);
   if (entry == reserved_names_.end()) {

@@ -3,12 +3,13 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 
 #include "base/error.h"
 #include "base/ids.h"
-#include "config/metadata/records.pb.h"
+#include "config/metadata/metadata_state.h"
 
 namespace catena::config {
 
@@ -27,6 +28,9 @@ std::string make_incomplete_name(std::string_view final_name, std::uint64_t requ
 bool is_incomplete_name(std::string_view name);
 // Returns whether a server that a rebuild has missed may know that the volume was completed.
 bool may_be_complete(const Catalog& catalog, const proto::VolumeRecord& record);
+
+// See Catalog::get_former_names.
+std::map<std::string, std::uint64_t> list_former_names(const MetadataState& committed);
 
 // Returns the name under which a deleted tenant is recorded. No volume can have it.
 std::string make_tenant_history_name(const std::string& tenant);

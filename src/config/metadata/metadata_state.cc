@@ -172,6 +172,8 @@ void MetadataState::apply_change(const MetadataChange& change, std::vector<Volum
     }
   } else if (change.key.starts_with(kNamePrefix)) {
     apply_map_change(deleted_names_, change.key.substr(kNamePrefix.size()), change);
+  } else if (change.key.starts_with(kTokenPrefix)) {
+    apply_map_change(tokens_, change.key.substr(kTokenPrefix.size()), change);
   } else if (change.key.starts_with(kRequestPrefix)) {
     apply_map_change(requests_, change.key.substr(kRequestPrefix.size()), change);
   } else if (change.key == kStampsKey) {
@@ -216,6 +218,10 @@ void MetadataState::apply_volume_change(VolumeId volume, const MetadataChange& c
   if (!previous.name.empty()) {
     TenantUsage& usage = tenant_usages_[previous.tenant];
     usage.provisioned_bytes -= previous.size_bytes;
+    if (const auto named = usage.volume_names.find(previous.name);
+        named != usage.volume_names.end() && named->second == volume) {
+      usage.volume_names.erase(named);
+    }
     if (--usage.volume_count == 0) {
       tenant_usages_.erase(previous.tenant);
     }
@@ -228,6 +234,7 @@ void MetadataState::apply_volume_change(VolumeId volume, const MetadataChange& c
     volume_names_[current.name] = volume;
     TenantUsage& usage = tenant_usages_[current.tenant];
     usage.provisioned_bytes += current.size_bytes;
+    usage.volume_names[current.name] = volume;
     ++usage.volume_count;
   }
 }

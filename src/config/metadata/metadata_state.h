@@ -26,6 +26,7 @@ inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr std::string_view kStampsKey = "stamps";
 inline constexpr std::string_view kExclusionKey = "exclusion";
 inline constexpr std::string_view kTenantPrefix = "tenant/";
+inline constexpr std::string_view kTokenPrefix = "token/";
 
 std::string make_server_key(NodeId server);
 std::string make_volume_key(VolumeId volume);
@@ -52,9 +53,12 @@ inline constexpr const char* kEmptyStoreMessage =
     "the config store is empty; run `catena config bootstrap` in a new deployment, or start the "
     "servers and run `catena config rebuild` if the store was lost";
 
+using TokenRecords = std::map<std::string, proto::TokenRecord>;  // By their SHA-256.
+
 struct TenantUsage {
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t volume_count = 0;
+  absl::btree_map<std::string, VolumeId> volume_names;
 };
 
 // The committed content of the metadata store, parsed. Every config replica has one.
@@ -77,6 +81,7 @@ class MetadataState {
   [[nodiscard]] const auto& get_tenants() const { return tenants_; }
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
   [[nodiscard]] const auto& get_requests() const { return requests_; }
+  [[nodiscard]] const TokenRecords& get_tokens() const { return tokens_; }
   [[nodiscard]] const auto& get_deleted_names() const { return deleted_names_; }
   [[nodiscard]] const RevocationLog& get_revocation_log() const { return revocation_log_; }
   [[nodiscard]] const auto& get_gateways() const { return gateways_; }
@@ -112,6 +117,7 @@ class MetadataState {
   std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
   std::map<std::string, proto::RevocationRecord> revocations_;
   std::map<std::string, proto::RequestRecord> requests_;
+  TokenRecords tokens_;
   std::map<std::string, proto::NameRecord> deleted_names_;
   RevocationLog revocation_log_;
   std::map<NodeId, proto::GatewayRecord> gateways_;

@@ -16,6 +16,9 @@ void copy_settings(const proto::Volume& volume, proto::AdoptedSpec& adopted) {
 
 void merge_settings(const proto::AdoptedSpec& adopted, const proto::VolumeSpec& missed,
                     proto::VolumeSpec& spec) {
+  // A protection that the operator has since removed may return, which loses nothing.
+  spec.set_has_deletion_protection(spec.has_deletion_protection() ||
+                                   missed.has_deletion_protection());
   if (!adopted.is_read_only_updated()) {
     spec.set_is_read_only(missed.is_read_only());
   }
@@ -105,6 +108,7 @@ proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume act
   proto::VolumeSpec& spec = *activation.mutable_spec();
   merge_counters(merged, spec);
   spec.set_is_read_only(merged.is_read_only());
+  spec.set_has_deletion_protection(merged.has_deletion_protection());
   spec.set_iops_limit(merged.iops_limit());
   spec.set_bandwidth_limit(merged.bandwidth_limit());
   spec.set_burst_seconds(merged.burst_seconds());

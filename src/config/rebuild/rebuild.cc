@@ -270,6 +270,8 @@ void Rebuild::restore_revocations() {
 }
 
 void Rebuild::write_tenants() {
+  // The store may have forgotten a revocation.
+  catalog_.revoke_tokens([](const admin::TokenInfo&) { return true; });
   restore_revocations();
   for (auto& [name, tenant] : tenants_) {
     proto::TenantRecord& record = tenant.record;

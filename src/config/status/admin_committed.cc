@@ -1,6 +1,10 @@
 #include "config/status/admin_committed.h"
 
+#include <algorithm>
+
 #include "base/assign_or_return.h"
+#include "config/catalog/tokens.h"
+#include "config/status/metadata_backup.h"
 #include "config/status/admin_reports.h"
 #include "config/status/credential_clients.h"
 
@@ -24,8 +28,7 @@ AdminResult show_committed_volume(const ReplicaView& replica, const std::string&
 admin::Response list_committed_volumes(const ReplicaView& replica,
                                        const admin::ListVolumesRequest& request) {
   return list_volume_page(
-      replica.committed.get_volume_names(), request,
-      [&](VolumeId id) { return &replica.committed.find_volume(id)->volume().spec(); },
+      replica.committed, request, [](VolumeId) { return true; },
       [&](VolumeId id) { return describe_committed_volume(replica, id); });
 }
 
@@ -46,13 +49,25 @@ admin::Response list_tenants(const TenantStates& tenants) {
   return response;
 }
 
-admin::Response list_committed_tenants(const MetadataState& state) {
-  TenantStates tenants = load_tenants(state);
-  for (const auto& [name, usage] : state.get_tenant_usages()) {
+admin::Response list_committed_tenants(const MetadataState& state, const std::string& scope) {
+  TenantStates tenants = load_tenants(state, scope);
+  for (const auto& [name, usage] : select_tenants(state.get_tenant_usages(), scope)) {
     tenants[name].provisioned_bytes = usage.provisioned_bytes;
     tenants[name].volume_count = usage.volume_count;
   }
   return list_tenants(tenants);
+}
+
+admin::Response list_tokens(const MetadataState& state) {
+  admin::Response response;
+  auto& tokens = *response.mutable_token_list()->mutable_tokens();
+  for (const auto& [sha256, record] : state.get_tokens()) {
+    if (!record.is_revoked()) {
+      *tokens.Add() = record.info();
+    }
+  }
+  std::ranges::sort(tokens, {}, &admin::TokenInfo::name);
+  return response;
 }
 
 admin::Response get_committed_status(const ReplicaView& replica,
@@ -108,10 +123,10 @@ admin::Response list_settings(const RecoverySettings& values) {
   return response;
 }
 
-admin::Response list_usage(const ReplicaView& replica, const GuestMonitor* guests) {
+admin::Response list_usage(const ReplicaView& replica, const std::string& tenant_scope, const GuestMonitor* guests) {
   admin::Response response;
   admin::UsageList& list = *response.mutable_usage_list();
-  for (const auto& [name, usage] : replica.committed.get_usage_records()) {
+  for (const auto& [name, usage] : select_tenants(replica.committed.get_usage_records(), tenant_scope)) {
     double end_time = replica.options.get_unix_time();
     if (guests != nullptr) {
       if (const auto tenant = guests->tenants.find(name);
@@ -125,6 +140,7 @@ admin::Response list_usage(const ReplicaView& replica, const GuestMonitor* guest
 }
 
 AdminResult answer_from_committed_state(const ReplicaView& replica, const admin::Request& request) {
+  const std::string scope = get_tenant_scope(replica.committed, request);
   switch (request.operation_case()) {
     case admin::Request::kListVolumes:
       return list_committed_volumes(replica, request.list_volumes());
@@ -135,11 +151,15 @@ AdminResult answer_from_committed_state(const ReplicaView& replica, const admin:
     case admin::Request::kListServers:
       return list_committed_servers(replica.committed);
     case admin::Request::kListTenants:
-      return list_committed_tenants(replica.committed);
+      return list_committed_tenants(replica.committed, scope);
+    case admin::Request::kListTokens:
+      return list_tokens(replica.committed);
+    case admin::Request::kGetBackup:
+      return get_backup_page(replica.committed, request.get_backup());
     case admin::Request::kListCredentials:
-      return list_credentials(replica.committed, "", nullptr);
+      return list_credentials(replica.committed, scope, nullptr);
     case admin::Request::kListUsage:
-      return list_usage(replica);
+      return list_usage(replica, scope);
     case admin::Request::kListTop: {
       admin::Response response;
       response.mutable_top_list();  // Only a leader knows the load.

@@ -10,7 +10,9 @@
 #include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/rollback_policy.h"
+#include "config/common/volume_labels.h"
 #include "config/status/damage_report.h"
+#include "config/status/guest_problems.h"
 #include "config/status/server_problems.h"
 #include "config/status/status_problems.h"
 
@@ -196,7 +198,12 @@ admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto
   info.set_size_bytes(spec.size_bytes());
   if (const proto::VolumeRecord* committed = replica.committed.find_volume(spec.id())) {
     info.set_pending_size_bytes(committed->pending_size_bytes());
+    for (const std::string& label : committed->labels().entries()) {
+      const auto [key, value] = split_label(label);
+      (*info.mutable_labels())[key] = value;
+    }
   }
+  info.set_deletion_protection(spec.has_deletion_protection());
   info.set_epoch(record.epoch());
   info.set_read_only(spec.is_read_only());
   info.set_iops_limit(spec.iops_limit());
@@ -233,6 +240,7 @@ admin::VolumeInfo describe_live_volume(const ZoneView& zone, const proto::Volume
   }
   info.set_health(std::string(get_health(zone, volume)));
   info.set_copy_count(count_copies(zone, volume));
+  info.set_io_problem(std::string(find_io_problem(zone, volume)));
   add_damaged_ranges(zone, volume, info);
   for (int index = 0; index < record.members_size(); ++index) {
     const ServerState& server = zone.get_server(NodeId{record.members(index).server()});
@@ -367,22 +375,35 @@ AdminResult explain_volume(const ZoneView& zone, const admin::VolumeName& reques
 }
 
 admin::Response list_volume_page(
-    const VolumeNames& names, const admin::ListVolumesRequest& request,
-    const std::function<const proto::VolumeSpec*(VolumeId)>& select_spec,
+    const MetadataState& committed, const admin::ListVolumesRequest& request,
+    const std::function<bool(VolumeId)>& is_selected,
     const std::function<admin::VolumeInfo(VolumeId)>& describe_entry) {
   const std::uint64_t limit =
       request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize);
   admin::Response response;
   admin::VolumeList& list = *response.mutable_volume_list();
+  // With the tenant's own names, `next_after_name` is never that of another tenant.
+  const auto tenant = committed.get_tenant_usages().find(request.tenant());
+  if (!request.tenant().empty() && tenant == committed.get_tenant_usages().end()) {
+    return response;
+  }
+  const VolumeNames& names =
+      request.tenant().empty() ? committed.get_volume_names() : tenant->second.volume_names;
+  const auto has_search_text = [&request](std::string_view text) {
+    return request.search().empty() ||
+           !std::ranges::search(text, request.search(), {}, absl::ascii_tolower,
+                                absl::ascii_tolower)
+                .empty();
+  };
   auto named = names.upper_bound(request.after_name());
   for (std::size_t scanned_count = 0; named != names.end(); ++named, ++scanned_count) {
     if (scanned_count == kMaxScannedPerPage || std::cmp_equal(list.volumes_size(), limit)) {
       list.set_next_after_name(std::prev(named)->first);
       break;
     }
-    const proto::VolumeSpec* spec = select_spec(named->second);
-    if (spec != nullptr && (request.tenant().empty() || request.tenant() == spec->tenant()) &&
-        (named->first.contains(request.search()) || spec->tenant().contains(request.search()))) {
+    const proto::VolumeRecord& record = *committed.find_volume(named->second);
+    if ((has_search_text(named->first) || has_search_text(record.volume().spec().tenant())) &&
+        has_label(record.labels().entries(), request.label()) && is_selected(named->second)) {
       *list.add_volumes() = describe_entry(named->second);
     }
   }
@@ -391,11 +412,10 @@ admin::Response list_volume_page(
 
 admin::Response list_volumes(const ZoneView& zone, const admin::ListVolumesRequest& request) {
   return list_volume_page(
-      zone.committed.get_volume_names(), request,
+      zone.committed, request,
       [&](VolumeId id) {
-        return request.unhealthy_only() && zone.scheduler.is_healthy(id)
-                   ? nullptr
-                   : &zone.committed.find_volume(id)->volume().spec();
+        return !request.unhealthy_only() || !zone.scheduler.is_healthy(id) ||
+               !find_io_problem(zone, zone.get_volume(id)).empty();
       },
       [&](VolumeId id) { return report_volume(zone, id); });
 }

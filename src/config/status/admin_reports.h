@@ -15,10 +15,9 @@ void count_server_record(const proto::ServerRecord& record, admin::ClusterStatus
 void describe_recovery_settings(const RecoverySettings& settings,
                                 const proto::ClusterRecord& cluster,
                                 admin::ClusterStatus::Recovery& recovery);
-// `select_spec` returns null for a volume that the page omits.
 admin::Response list_volume_page(
-    const VolumeNames& names, const admin::ListVolumesRequest& request,
-    const std::function<const proto::VolumeSpec*(VolumeId)>& select_spec,
+    const MetadataState& committed, const admin::ListVolumesRequest& request,
+    const std::function<bool(VolumeId)>& is_selected,
     const std::function<admin::VolumeInfo(VolumeId)>& describe_entry);
 
 // Returns the number of full members that are reachable.

@@ -400,6 +400,21 @@ std::vector<Problem> list_guest_problems(const ZoneView& zone) {
   return problems;
 }
 
+std::string_view find_io_problem(const ZoneView& zone, const VolumeState& volume) {
+  for (const IncidentKind& kind : kIncidentKinds) {
+    if ((zone.guests.*kind.incidents).contains(volume.id)) {
+      return kind.name;
+    }
+  }
+  // Its last owner or client stays known while a gateway is down.
+  std::vector<NodeId> gateways = zone.gateways.list_lost_gateways(volume.id, kDistantPast);
+  std::ranges::copy(list_attached_gateways(zone.chains, volume), std::back_inserter(gateways));
+  return std::ranges::any_of(gateways,
+                             [&](NodeId id) { return zone.registry.find_outage(id).has_value(); })
+             ? "gateway_unreachable"
+             : "";
+}
+
 std::vector<Problem> explain_guest_io(const ZoneView& zone, const VolumeState& volume) {
   std::vector<Problem> problems;
   add_gateway_problem(zone, volume.id, problems);

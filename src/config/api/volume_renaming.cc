@@ -1,0 +1,129 @@
+#include "config/api/volume_renaming.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/assign_or_return.h"
+#include "config/api/admin_tokens.h"
+#include "config/api/admin_volumes.h"
+#include "config/api/incomplete_volumes.h"
+#include "config/chains/attachments.h"
+#include "config/chains/volume_controller.h"
+#include "config/status/admin_reports.h"
+
+namespace catena::config {
+namespace {
+
+constexpr Duration kCheckInterval = 50ms;
+constexpr Duration kReportTimeout = 3s;    // For the gateways, after an election or a disconnect.
+constexpr Duration kDeliveryTimeout = 2s;  // A rebuild takes the name from the members.
+
+Result<const VolumeState*> find_renamed_volume(const ZoneView& zone, VolumeId id,
+                                               const admin::RenameVolumeRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_named_volume(zone.chains, request.name()));
+  if (volume->id != id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the name {} has passed to the volume with id={}, expected id={}",
+                      quote_text(request.name()), volume->id, id);
+  }
+  return volume;
+}
+
+// Returns whether the volume has been renamed.
+Result<bool> try_renaming(const AdminContext& context, VolumeId id,
+                          const admin::RenameVolumeRequest& request, TimePoint start_time) {
+  const ZoneView& zone = context.zone;
+  CATENA_RETURN_IF_ERROR(find_renamed_volume(zone, id, request));
+  CATENA_RETURN_IF_ERROR(check_name_free(zone, request.new_name()));
+  if (Status status = check_detached(zone, {id}); !status) {
+    if (zone.get_time() - start_time < kReportTimeout) {
+      return false;
+    }
+    // A client reconnects by the name with which it was started, so no flag overrides this.
+    const std::string& message = status.error().message;
+    return make_error(status.error().code, "{}; only a volume without clients can be renamed",
+                      message.substr(0, message.rfind(';')));
+  }
+  CATENA_ASSIGN_OR_RETURN(const bool is_released,
+                          context.catalog.is_name_released(request.new_name(), start_time));
+  // A client that has just connected is in the gateway's next report.
+  if (!is_released || (zone.get_time() - start_time < kReportTimeout &&
+                       !zone.gateways.list_unreported_gateways(start_time).empty())) {
+    return false;
+  }
+  context.catalog.rename_volume(id, request.new_name());
+  return true;
+}
+
+}  // namespace
+
+Result<AdminOperation> start_volume_renaming(const AdminContext& context,
+                                             const admin::RenameVolumeRequest& request) {
+  const ZoneView& zone = context.zone;
+  CATENA_RETURN_IF_ERROR(validate_name("volume", request.new_name()));
+  CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a renaming"));
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_named_volume(zone.chains, request.name()));
+  if (is_incomplete_name(request.name())) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume {} is incomplete",
+                      quote_text(request.name()));
+  }
+  CATENA_RETURN_IF_ERROR(check_name_unreserved(context.catalog, request.new_name(),
+                                               volume->record.volume().spec().tenant()));
+  return [&context, &zone, request, id = volume->id, start_time = zone.get_time(),
+          rename_time = kNever]() mutable -> std::optional<AdminResult> {
+    if (rename_time == kNever) {
+      CATENA_ASSIGN_OR_RETURN(const bool is_renamed,
+                              try_renaming(context, id, request, start_time));
+      rename_time = is_renamed ? zone.get_time() : kNever;
+      return std::nullopt;
+    }
+    const VolumeState* current = zone.find_volume(id);
+    if (current == nullptr || current->record.volume().is_deleted()) {
+      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+    }
+    if (!is_delivered(zone.chains, *current) && zone.get_time() - rename_time < kDeliveryTimeout) {
+      return std::nullopt;
+    }
+    admin::Response response;
+    *response.mutable_volume() = describe_volume(zone, *current);
+    return response;
+  };
+}
+
+// A gateway gets a volume's record before the credentials of the same commit, unless it is still
+// subscribing. It has received the answer to its last subscription when it sends its next request.
+void FormerNames::release_names() {
+  const ZoneView& zone = context_.zone;
+  const auto& names = zone.catalog.get_former_names();
+  const TimePoint now = zone.get_time();
+  if (names.empty() || now < check_time_ + kCheckInterval ||
+      zone.catalog.get_phase() != LeaderPhase::kActive) {
+    return;
+  }
+  check_time_ = now;
+  if (confirmed_revision_ != 0 &&
+      zone.gateways.list_unreported_gateways(confirmation_time_ + 1ns).empty()) {
+    std::vector<std::string> released;
+    for (const auto& [name, revision] : names) {
+      if (revision <= confirmed_revision_) {
+        released.push_back(name);
+      }
+    }
+    for (const std::string& name : released) {
+      context_.catalog.release_former_name(name);
+    }
+    confirmed_revision_ = 0;
+  }
+  if (confirmed_revision_ == 0 && !names.empty()) {
+    const std::uint64_t revision = std::ranges::max(names | std::views::values);
+    if (zone.gateways.list_outdated_gateways(revision).empty() &&
+        zone.gateways.list_unreported_gateways(now - kReportTimeout).empty()) {
+      confirmed_revision_ = revision;
+      confirmation_time_ = now;
+    }
+  }
+}
+
+}  // namespace catena::config

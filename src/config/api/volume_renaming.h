@@ -1,0 +1,27 @@
+#pragma once
+
+#include "config/api/admin_context.h"
+#include "config/common/admin_operation.h"
+
+namespace catena::config {
+
+Result<AdminOperation> start_volume_renaming(const AdminContext& context,
+                                             const admin::RenameVolumeRequest& request);
+
+// Releases the former name of a renamed volume once no gateway can know the volume by it.
+class FormerNames {
+ public:
+  explicit FormerNames(const AdminContext& context) : context_(context) {}
+
+  // Call it before each step of a request that may wait for a name.
+  void release_names();
+
+ private:
+  const AdminContext& context_;
+  // At `confirmation_time_`, every gateway had been sent the renamings up to this revision.
+  std::uint64_t confirmed_revision_ = 0;
+  TimePoint confirmation_time_;
+  TimePoint check_time_ = kDistantPast;
+};
+
+}  // namespace catena::config

@@ -1,16 +1,16 @@
-# The entry points for users and CI. Each target first installs the Debian 12 packages it lacks.
+# The entry points for users and CI. Each target first installs the Debian packages it lacks.
 
 BUILD_PACKAGES := g++ ccache cmake mold ninja-build pkgconf protobuf-compiler libprotobuf-dev libabsl-dev \
-	libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libspdlog-dev \
+	libboost1.81-dev,libboost1.83-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libspdlog-dev \
 	libssl-dev libtomlplusplus-dev liburing-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev \
 	libsystemd-dev libxxhash-dev zlib1g-dev
-RUN_PACKAGES := etcd-server libmimalloc2.0 qemu-utils
+RUN_PACKAGES := etcd-server libmimalloc2.0,libmimalloc3 qemu-utils
 LINT_PACKAGES := git clang-format-19 clang-tidy-22 libclang-rt-22-dev flake8 mypy shellcheck
 TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist python3-libnbd \
 	libnbd-bin fio qemu-system-x86 busybox-static e2fsprogs nftables iproute2 spin nbdkit \
 	chromium chromium-sandbox chromium-driver python3-selenium python3-jsonschema prometheus \
 	libvirt-clients libvirt-daemon libvirt-daemon-driver-qemu libxml2-utils netbase btrfs-progs etcd-client \
-	systemd
+	systemd apparmor
 DEB_PACKAGES := dpkg-dev file
 
 INSTALL_PACKAGES := @scripts/install-packages.sh

@@ -15,7 +15,7 @@ Status list_servers(const CommandContext& context, admin::Request& request) {
   CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
   JsonListPrinter json;
   std::vector<TableRow> rows{
-      {"ID", "RACK", "ADDRESS", "STATE", "MODE", "REPLICAS", "USED", "CAPACITY"}};
+      {"ID", "RACK", "ADDRESS", "STATE", "MODE", "REPLICAS", "USED", "CAPACITY", "VERSION", "HOST", "DEVICE"}};
   for (const admin::ServerInfo& server : response.server_list().servers()) {
     json.add_element(server);
     const bool is_known = server.state() != kUnknownState;
@@ -23,7 +23,8 @@ Status list_servers(const CommandContext& context, admin::Request& request) {
         {server.id(), server.row().empty() ? server.rack() : server.row() + "/" + server.rack(),
          server.address(), server.state(), server.mode(),
          is_known ? std::to_string(server.replica_count()) : "?",
-         is_known ? format_size(server.used_bytes()) : "?", format_size(server.capacity_bytes())});
+         is_known ? format_size(server.used_bytes()) : "?", format_size(server.capacity_bytes()),
+         server.version().empty() ? "?" : server.version(), server.host(), server.device()});
   }
   context.is_json ? json.print() : print_table(rows);
   return {};

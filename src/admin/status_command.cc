@@ -42,6 +42,21 @@ std::vector<TableRow> describe_records(const ClusterStatus& status) {
           {"Config:", fmt::format("no leader answers; last term {}", status.config().term())}};
 }
 
+// Names the nodes of each version, except for those of the most common one.
+std::string describe_versions(const ClusterStatus& status) {
+  constexpr int kMaxNodeCount = 10;
+  std::vector<admin::NodeVersion> versions(status.versions().begin(), status.versions().end());
+  std::ranges::stable_sort(versions, std::greater(), &admin::NodeVersion::nodes_size);
+  std::vector<std::string> parts;
+  for (const admin::NodeVersion& entry : versions) {
+    parts.push_back(fmt::format("{} on {}", entry.version().empty() ? "unknown" : entry.version(),
+                                parts.empty() || entry.nodes_size() > kMaxNodeCount
+                                    ? format_count(entry.nodes_size(), "node")
+                                    : join_names(entry.nodes())));
+  }
+  return parts.empty() ? "unknown" : absl::StrJoin(parts, "; ");
+}
+
 std::vector<TableRow> describe_live_state(const ClusterStatus& status) {
   const ClusterStatus::Volumes& volumes = status.volumes();
   const ClusterStatus::Servers& servers = status.servers();
@@ -59,9 +74,11 @@ std::vector<TableRow> describe_live_state(const ClusterStatus& status) {
        format_counts({{volumes.healthy(), are_guests_affected ? "with three copies" : "healthy"},
                       {volumes.degraded(), "degraded"},
                       {volumes.unavailable(), "unavailable"},
+                      {volumes.unknown(), "unknown"},
                       {volumes.creating(), "being created"}})},
       {"Servers:", format_counts({{servers.up(), "up"},
                                   {servers.unreachable(), "unreachable"},
+                                  {servers.unknown(), "unknown"},
                                   {servers.disk_failed(), "with a failed disk"},
                                   {servers.draining(), "draining"},
                                   {servers.maintenance(), "in maintenance"}})},
@@ -73,6 +90,7 @@ std::vector<TableRow> describe_live_state(const ClusterStatus& status) {
   }
   rows.push_back({"Config:", fmt::format("leader {}, term {}", status.config().leader(),
                                          status.config().term())});
+  rows.push_back({"Version:", describe_versions(status)});
   return rows;
 }
 
@@ -87,6 +105,9 @@ void print_status(const ClusterStatus& status) {
       const std::uint64_t more_count = problem.volume_count() - problem.volumes_size();
       rows.push_back({"", "Volumes: " + join_names(problem.volumes()) +
                               (more_count == 0 ? "" : fmt::format(" and {} more", more_count))});
+    }
+    for (const std::string& location : problem.locations()) {
+      rows.push_back({"", location});
     }
     add_advice_rows(problem.action(), problem.command(), problem.warning(), rows);
   }

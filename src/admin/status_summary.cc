@@ -31,6 +31,9 @@ std::string describe_safety(const ClusterStatus& status) {
   if (needs_rebuild(status)) {
     return "UNKNOWN: the metadata store is behind the storage servers";
   }
+  if (volumes.unknown() > 0) {
+    return "UNKNOWN: the new config leader has not heard every server yet";
+  }
   std::vector<std::string> dangers;
   if (volumes.with_lost_blocks() > 0) {
     dangers.push_back(fmt::format("DATA LOST: {} with blocks that are damaged on every copy",
@@ -115,6 +118,17 @@ std::string describe_deadline(const ClusterStatus& status) {
                      excluded_count == 0 ? "" : ", except for " + excluded);
 }
 
+// Names the budget that is used most, and the setting that raises it.
+std::string describe_budget(const ClusterStatus::Recovery& recovery) {
+  const std::string& budget = recovery.binding_budget();
+  if (budget.empty() || budget == "zone") {
+    return fmt::format("the zone's budget of {}/s", format_size(recovery.zone_bandwidth()));
+  }
+  return fmt::format("the budget of {}, {}/s (recovery.{}_bandwidth)", budget,
+                     format_size(recovery.binding_bandwidth()),
+                     budget.starts_with("rack ") ? "rack" : "server");
+}
+
 std::string describe_recovery(const ClusterStatus& status) {
   const ClusterStatus::Recovery& recovery = status.recovery();
   std::vector<std::string> parts;
@@ -122,8 +136,8 @@ std::string describe_recovery(const ClusterStatus& status) {
     parts.emplace_back("PAUSED; continue with `catena recovery resume`");
   } else if (recovery.active_grants() > 0) {
     parts.push_back(fmt::format(
-        "{} at up to {}/s of a {}/s budget", format_count(recovery.active_grants(), "transfer"),
-        format_size(recovery.granted_bandwidth()), format_size(recovery.zone_bandwidth())));
+        "{} at up to {}/s within {}", format_count(recovery.active_grants(), "transfer"),
+        format_size(recovery.granted_bandwidth()), describe_budget(recovery)));
   }
   if (recovery.remaining_bytes() > 0) {
     parts.push_back(
@@ -165,8 +179,10 @@ std::pair<std::string_view, std::string> find_worst_finding(const ClusterStatus&
   add_count("critical", status.config().rolled_back() ? 0 : volumes.unavailable(),
             "cannot serve I/O");
   add_count("critical", volumes.with_lost_blocks(), "with blocks that are damaged on every copy");
-  add_count("warning", count_volumes_with(volumes, 1), "with one reachable copy");
-  add_count("warning", volumes.on_one_host(), "with all reachable copies on one host");
+  if (volumes.unknown() == 0) {
+    add_count("warning", count_volumes_with(volumes, 1), "with one reachable copy");
+    add_count("warning", volumes.on_one_host(), "with all reachable copies on one host");
+  }
   for (const admin::Problem& problem : status.problems()) {
     findings.emplace_back(
         problem.severity(),
@@ -216,7 +232,7 @@ void summarize_status(ClusterStatus& status) {
   summary.set_headline(fmt::format("{}{}: {}", is_stale ? "UNCONFIRMED, last seen as " : "",
                                    absl::AsciiStrToUpper(std::string(level)), cause));
   summary.set_data(describe_safety(status));
-  summary.set_survives(describe_survivable_loss(status));
+  summary.set_survives(status.volumes().unknown() > 0 ? "an unknown loss" : describe_survivable_loss(status));
   summary.set_guests(describe_io(status.guests()));
   summary.set_space(describe_space(status.space()));
   summary.set_recovery(describe_recovery(status));

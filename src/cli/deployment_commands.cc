@@ -8,6 +8,7 @@
 #include "deploy/credential_files.h"
 #include "deploy/deployment.h"
 #include "deploy/local_cluster.h"
+#include "deploy/nbd_rotation.h"
 #include "deploy/process.h"
 
 namespace catena {
@@ -26,10 +27,19 @@ struct InitOptions {
   std::string inventory_file;
   std::string directory;
   std::optional<std::string> rotation_step;
+  std::optional<std::string> nbd_rotation_step;
+  bool is_forced = false;
   DeploymentOptions deployment;
 };
 
 std::string describe_next_action(const Rotation& rotation) {
+  if (rotation.nbd_step && !rotation.key_step) {
+    return fmt::format("host with a gateway and restart the gateways{}",
+                       rotation.nbd_step == RotationStep::kBegin
+                           ? ".\nThen rotate each credential that has a certificate, and run "
+                             "`--rotate-nbd-ca finish`"
+                           : "");
+  }
   if (!rotation.key_step) {
     return rotation.replaces_admin_token ? "config host; the new admin token needs no restart"
                                          : "host and start its new nodes";
@@ -132,7 +142,18 @@ void add_init_command(CLI::App& program) {
       .add_option("--rotate-keys", options->rotation_step,
                   "Replace the node keys and the control CA: begin, switch, then finish")
       ->type_name("STEP");
+  CLI::Option* nbd_step =
+      command
+          .add_option("--rotate-nbd-ca", options->nbd_rotation_step,
+                      "Replace the CA of the gateways' and tenants' certificates: begin, then finish")
+          ->type_name("STEP");
+  command.add_flag("--force", options->is_forced, "Do not check the cluster's credentials")
+      ->needs(nbd_step);
   set_action(command, [options]() -> Status {
+    if (options->nbd_rotation_step) {
+      CATENA_RETURN_IF_ERROR(plan_nbd_rotation(options->directory, *options->nbd_rotation_step,
+                                               options->is_forced, options->deployment.rotation));
+    }
     if (options->rotation_step) {
       CATENA_ASSIGN_OR_RETURN(options->deployment.rotation.key_step,
                               parse_rotation_step(*options->rotation_step));

@@ -1,11 +1,11 @@
 #include <absl/strings/str_replace.h>
 
-#include <array>
 #include <cstdio>
 #include <memory>
 #include <optional>
 
 #include "base/assign_or_return.h"
+#include "base/program_output.h"
 #include "cli/commands.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
@@ -42,12 +42,8 @@ Result<LibvirtVersion> parse_libvirt_version(std::string_view text) {
 
 // Returns 0.0 if this host has no libvirt.
 LibvirtVersion detect_libvirt_version() {
-  std::array<char, 64> line{};
-  if (FILE* pipe = popen("virsh --version 2>/dev/null", "r")) {
-    std::ignore = std::fgets(line.data(), line.size(), pipe);
-    pclose(pipe);
-  }
-  return parse_libvirt_version(line.data()).value_or(LibvirtVersion());
+  return parse_libvirt_version(read_program_output("virsh --version 2>/dev/null"))
+      .value_or(LibvirtVersion());
 }
 
 std::string escape_xml(const std::string& text) {

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/probe.h"
+#include "base/version.h"
 #include "config/api/authorization.h"
 #include "config/gateways/gateway_directory.h"
 #include "config/leader.h"
@@ -63,6 +64,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         peer_task_(loop, ReachabilityMonitor::kCheckInterval, [this] { check_peers(); }) {
     status_.set_highest_revision(options_.known_revision);
     status_.set_max_format(to_number(options_.max_format));
+    status_.set_version(kVersion);
     transport_.set_handler(this);
     store_.start(this);
   }
@@ -264,6 +266,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     }
     reachability_.record_peer_status(sender, status, loop_.get_time());
     leader_->handle_format_report(sender, to_format(status.max_format()));
+    leader_->handle_version_report(sender, status.version());
     leader_->handle_peer_status(status);
     if (status.stalled_volumes().empty()) {
       proto::PeerStatus reply;

@@ -31,6 +31,9 @@ class Leader {
   void handle_format_report(NodeId node, Format max_format) {
     components_.format_gate.record_report(node, max_format, zone_.get_time());
   }
+  void handle_version_report(NodeId node, const std::string& version) {
+    components_.format_gate.record_version(node, version);
+  }
 
   proto::HeartbeatReply handle_heartbeat(NodeId sender, proto::Heartbeat heartbeat);
   proto::RegistrationReply handle_registration(NodeId sender,

@@ -8,6 +8,8 @@ namespace {
 void update_server_record(proto::ServerRecord& record, const proto::Registration& registration) {
   record.set_address(registration.address());
   record.set_host(registration.host());
+  record.set_device(registration.device());
+  record.set_version(registration.version());
   record.set_row(registration.row());
   record.set_rack(registration.rack());
   if (registration.disk_id() != 0) {

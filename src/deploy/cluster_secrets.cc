@@ -52,7 +52,10 @@ Schema make_schema(ClusterSecrets& secrets) {
            bind_string(secrets.alternate_control_authority.certificate)},
           {"alternate_control_ca.private_key",
            bind_string(secrets.alternate_control_authority.private_key)},
-      }};
+          {"next_nbd_ca.certificate", bind_string(secrets.next_nbd_authority.certificate)},
+          {"next_nbd_ca.private_key", bind_string(secrets.next_nbd_authority.private_key)},
+      },
+      .value_arrays = {{"old_nbd_identities", &secrets.old_nbd_identities, bind_string}}};
 }
 
 Result<CertificateAuthority> create_authority(std::string_view purpose, std::uint64_t cluster_id,
@@ -91,6 +94,19 @@ Status advance_rotation(ClusterSecrets& secrets, RotationStep step) {
   } else {
     secrets.alternate_cluster_secret = {};
     secrets.alternate_control_authority = {};
+  }
+  return {};
+}
+
+Status advance_nbd_rotation(ClusterSecrets& secrets, const Rotation& rotation) {
+  const bool has_begun = !secrets.next_nbd_authority.certificate.empty();
+  if (rotation.nbd_step == RotationStep::kBegin && !has_begun) {
+    secrets.old_nbd_identities = rotation.nbd_identities;
+    CATENA_ASSIGN_OR_RETURN(secrets.next_nbd_authority,
+                            create_authority("NBD", secrets.cluster_id));
+  } else if (rotation.nbd_step == RotationStep::kFinish && has_begun) {
+    secrets.nbd_authority = std::exchange(secrets.next_nbd_authority, {});
+    secrets.old_nbd_identities.clear();
   }
   return {};
 }
@@ -151,6 +167,7 @@ Result<ClusterSecrets> rotate_cluster_secrets(const std::filesystem::path& direc
   if (rotation.key_step && rotation.key_step != secrets.rotation_step) {
     CATENA_RETURN_IF_ERROR(advance_rotation(secrets, *rotation.key_step));
   }
+  CATENA_RETURN_IF_ERROR(advance_nbd_rotation(secrets, rotation));
   if (rotation.replaces_admin_token) {
     secrets.admin_token = format_secret(generate_secret());
   }

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "deploy/certificates.h"
@@ -22,6 +23,8 @@ enum class RotationStep : std::uint8_t {
 struct Rotation {
   std::optional<RotationStep> key_step;
   bool replaces_admin_token = false;
+  std::optional<RotationStep> nbd_step;     // kBegin or kFinish.
+  std::vector<std::string> nbd_identities;  // For kBegin: the credentials that have certificates.
 };
 
 // Everything from which the credentials of a cluster are issued. No host holds all of it.
@@ -37,6 +40,11 @@ struct ClusterSecrets {
   // The keys that are trusted but not used. Unset at kFinish.
   Secret alternate_cluster_secret{};
   CertificateAuthority alternate_control_authority;
+
+  // Between the two steps of its rotation, this CA signs tenants' certificates and both are trusted.
+  // Gateways keep certificates of the old one, the only one that a running QEMU has loaded.
+  CertificateAuthority next_nbd_authority;
+  std::vector<std::string> old_nbd_identities;  // Their certificates may be from the old CA.
 };
 
 Result<RotationStep> parse_rotation_step(std::string_view name);

@@ -25,7 +25,7 @@ std::string get_node_private_key(const CertificateAuthority& authority,
   return private_key.empty() || !has_same_authority ? generate_private_key() : private_key;
 }
 
-// `trusted_authorities` starts with the certificate of `authority`.
+// For a node, `trusted_authorities` starts with the certificate of `authority`.
 Status write_certificate_files(const CertificateAuthority& authority,
                                const std::string& trusted_authorities,
                                const CertificateSubject& subject, const std::string& private_key,
@@ -45,6 +45,11 @@ Status write_certificate_files(const CertificateAuthority& authority,
 std::string format_control_authorities(const ClusterSecrets& secrets) {
   const std::string& alternate = secrets.alternate_control_authority.certificate;
   return secrets.control_authority.certificate + (alternate.empty() ? "" : "\n" + alternate);
+}
+
+std::string format_nbd_authorities(const ClusterSecrets& secrets) {
+  const std::string& next = secrets.next_nbd_authority.certificate;
+  return secrets.nbd_authority.certificate + (next.empty() ? "" : "\n" + next);
 }
 
 CredentialFiles get_credential_files(Role role) {
@@ -72,7 +77,7 @@ Status write_node_credentials(const ClusterSecrets& secrets, NodeId node, const 
   if (get_role(node) == Role::kGateway) {
     subject.hosts.emplace_back(kTlsSocketHostName);
     return write_certificate_files(
-        secrets.nbd_authority, secrets.nbd_authority.certificate, subject,
+        secrets.nbd_authority, format_nbd_authorities(secrets), subject,
         get_node_private_key(secrets.nbd_authority, files, directory), files, directory);
   }
   subject.is_client = true;
@@ -86,7 +91,10 @@ Status write_node_credentials(const ClusterSecrets& secrets, NodeId node, const 
 Status write_tenant_certificate(const ClusterSecrets& secrets, const std::string& identity,
                                 const std::filesystem::path& directory) {
   CATENA_RETURN_IF_ERROR(create_private_directory(directory));
-  return write_certificate_files(secrets.nbd_authority, secrets.nbd_authority.certificate,
+  const CertificateAuthority& authority = secrets.next_nbd_authority.certificate.empty()
+                                              ? secrets.nbd_authority
+                                              : secrets.next_nbd_authority;
+  return write_certificate_files(authority, format_nbd_authorities(secrets),
                                  {.common_name = identity, .is_client = true},
                                  generate_private_key(),
                                  {.ca_file = "ca-cert.pem",

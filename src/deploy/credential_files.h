@@ -12,6 +12,7 @@ namespace catena {
 
 // Returns the certificates of the trusted control CAs as PEM, the issuing one first.
 std::string format_control_authorities(const ClusterSecrets& secrets);
+std::string format_nbd_authorities(const ClusterSecrets& secrets);
 
 // Returns the names, relative to its configuration file, of the credentials that `role` needs.
 CredentialFiles get_credential_files(Role role);

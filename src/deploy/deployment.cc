@@ -95,7 +95,7 @@ Status write_operator_files(const ClusterSecrets& secrets, const std::vector<Pla
   CATENA_RETURN_IF_ERROR(write_file(directory / cluster.ca_file,
                                     format_control_authorities(secrets) + "\n", kPublicFileMode));
   CATENA_RETURN_IF_ERROR(write_file(directory / "operator/nbd-ca.pem",
-                                    secrets.nbd_authority.certificate + "\n", kPublicFileMode));
+                                    format_nbd_authorities(secrets) + "\n", kPublicFileMode));
   CATENA_RETURN_IF_ERROR(write_file(directory / cluster.admin_token_file,
                                     secrets.admin_token + "\n", kSecretFileMode));
   return write_file_durably(directory / kClusterFileName,
@@ -153,7 +153,7 @@ Result<std::vector<NodeAssignment>> load_assignments(const std::filesystem::path
 
 Result<ClusterSecrets> prepare_secrets(const std::filesystem::path& directory,
                                        const Rotation& rotation) {
-  if (rotation.key_step || rotation.replaces_admin_token) {
+  if (rotation.key_step || rotation.nbd_step || rotation.replaces_admin_token) {
     return rotate_cluster_secrets(directory, rotation);
   }
   Result<ClusterSecrets> secrets = load_cluster_secrets(directory);

@@ -191,8 +191,13 @@ Result<std::string> EtcdClient::post(const std::string& path, std::string body, 
     return make_error(response.error().code, "etcd: {}", response.error().message);
   }
   return make_error(ErrorCode::kTimeout, "etcd: {} answered {} with status {}: {}", address, path,
-                    response->status,
-                    get_string(Json::parse(response->body, nullptr, false), "error"));
+                    response->status, get_etcd_error_text(response->body));
+}
+
+std::string get_etcd_error_text(const std::string& body) {
+  const Json error = Json::parse(body, nullptr, false);
+  const std::string message = get_string(error, "message");
+  return message.empty() ? get_string(error, "error") : message;
 }
 
 Result<EtcdRange> EtcdClient::read_range(const std::string& begin, const std::string& end,

@@ -138,4 +138,7 @@ class EtcdClient {
   std::vector<std::string> addresses_;  // The first receives the next call.
 };
 
+// etcd 3.4 has the text of an error in the field "error", and later versions in "message".
+std::string get_etcd_error_text(const std::string& body);
+
 }  // namespace catena

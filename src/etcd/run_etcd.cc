@@ -14,6 +14,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
+#include "base/program_output.h"
 #include "config/metadata/metadata_store.h"
 #include "etcd/etcd_client.h"
 #include "etcd/leader_key.h"
@@ -83,6 +84,13 @@ Result<JoinPlan> prepare_data_directory(const NodeConfig& config) {
   return plan;
 }
 
+// etcd 3.6 has added the name without the prefix, and 3.7 has only that.
+std::string get_san_flag() {
+  const std::string version = read_program_output("env -i PATH=\"$PATH\" etcd --version 2>/dev/null");
+  const bool has_prefix = version.contains("etcd Version: 3.4.") || version.contains("etcd Version: 3.5.");
+  return fmt::format("--{}peer-skip-client-san-verification", has_prefix ? "experimental-" : "");
+}
+
 Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const JoinPlan& plan) {
   const ConfigReplica& replica = config.get_own_replica();
   const TlsFiles tls = get_tls_files(config);
@@ -114,7 +122,7 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
       "--log-level=warn",
       // Otherwise a peer must connect from an address in its certificate, which rules out
       // multi-homed hosts. The cluster's CA signs the certificates of config replicas only.
-      "--experimental-peer-skip-client-san-verification",
+      get_san_flag(),
   };
   for (const char* prefix : {"--", "--peer-"}) {
     arguments.push_back(fmt::format("{}client-cert-auth", prefix));

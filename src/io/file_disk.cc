@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <liburing.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -185,6 +187,15 @@ Result<std::unique_ptr<FileDisk>> FileDisk::open(UringLoop& loop, const std::fil
                               options.lock_timeout) != 0) {
     return make_error(ErrorCode::kFailedPrecondition, "'{}' is in use by another process",
                       path.native());
+  }
+  // A larger sector would make a power loss during one write damage the neighboring blocks.
+  if (int sector_size = 0; std::filesystem::is_block_file(path, ignored) &&
+                           ::ioctl(file.get(), BLKSSZGET, &sector_size) == 0 &&
+                           std::cmp_greater(sector_size, kBlockSize)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' has sectors of {} bytes, expected at most {}; format it with smaller "
+                      "ones, for example with `nvme format`",
+                      path.native(), sector_size, kBlockSize);
   }
   if (!options.use_page_cache && !is_on_tmpfs(file) &&
       ::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {

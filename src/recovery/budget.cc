@@ -127,6 +127,31 @@ bool BandwidthLedger::is_blocking(const Route& running, const Route& waiting,
   });
 }
 
+void BandwidthLedger::add_to_status(RecoveryStatus& status) const {
+  double highest_share = 0;
+  const auto consider_budget = [&](std::uint64_t rate, std::uint64_t budget, const auto& get_name) {
+    if (const double share = static_cast<double>(rate) / static_cast<double>(budget);
+        share > highest_share) {
+      highest_share = share;
+      status.binding_budget = get_name();
+      status.binding_bytes_per_second = budget;
+    }
+  };
+  const auto get_rate = [](const std::vector<Duplex>& accounts, std::size_t index) {
+    return index < accounts.size()
+               ? std::max(accounts[index].outbound.get_rate(), accounts[index].inbound.get_rate())
+               : 0;
+  };
+  const RecoverySettings& settings = zone_.settings;
+  consider_budget(zone_account_.get_rate(), settings.zone_bandwidth, [] { return "zone"; });
+  for (const Server& server : zone_.get_servers()) {
+    consider_budget(get_rate(rack_accounts_, server.get_rack()), settings.rack_bandwidth,
+                    [&] { return "rack " + server.view.rack; });
+    consider_budget(get_rate(server_accounts_, server.index), settings.server_bandwidth,
+                    [&] { return format_node_id(server.view.id); });
+  }
+}
+
 void BandwidthLedger::add_grant(const Route& route, std::uint64_t rate) {
   for (const Charge& charge : list_charges(route)) {
     charge.account->add_grant(rate, route.preferred_burst_bytes);

@@ -60,6 +60,8 @@ class BandwidthLedger {
   void remove_grant(const Route& route, std::uint64_t rate);
 
   [[nodiscard]] const BudgetAccount& get_zone_account() const { return zone_account_; }
+  // Sets the binding budget, if there is a grant.
+  void add_to_status(RecoveryStatus& status) const;
 
  private:
   struct Duplex {

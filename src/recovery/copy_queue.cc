@@ -735,6 +735,7 @@ void CopyQueue::add_to_status(RecoveryStatus& status) const {
   status.running_grant_count = copies_.size() - waiting_.size();
   status.granted_bytes_per_second = ledger_.get_zone_account().get_granted_rate();
   status.copied_bytes = copied_bytes_;
+  ledger_.add_to_status(status);
 }
 
 }  // namespace catena::recovery

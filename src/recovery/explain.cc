@@ -38,6 +38,27 @@ std::string explain_hold_down(const HoldDown& hold_down, const Server& server, T
       hold_down.is_correlated() ? " because the fault is correlated" : "");
 }
 
+// Returns an empty string unless the volume gets a second copy before a server is replaced.
+std::string explain_second_copy(const Zone& zone, const HoldDown& hold_down, const Volume& volume,
+                                const VolumePlan& plan, TimePoint now) {
+  TimePoint copy_time = now;
+  TimePoint replacement_time = kNever;
+  for (const Replica* replica : plan.awaited) {
+    const Server& server = zone.get_server(replica->server);
+    if (volume.copy_count != 1 || !server.outage_start_time) {
+      return {};
+    }
+    copy_time = std::max(copy_time, *server.outage_start_time + zone.settings.single_copy_delay);
+    if (!server.view.is_in_maintenance) {
+      replacement_time = std::min(replacement_time, hold_down.get_replacement_time(server));
+    }
+  }
+  return copy_time >= replacement_time
+             ? ""
+             : fmt::format("a second copy starts in {}; ",
+                           format_duration(std::chrono::ceil<std::chrono::seconds>(copy_time - now)));
+}
+
 }  // namespace
 
 std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const CopyQueue& copies,
@@ -89,7 +110,8 @@ std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const Co
                        zone.get_server(plan.verification->server).view.id);
   }
   if (!plan.awaited.empty()) {
-    return explain_hold_down(hold_down, zone.get_server(plan.awaited.front()->server), now);
+    return explain_second_copy(zone, hold_down, *volume, plan, now) +
+           explain_hold_down(hold_down, zone.get_server(plan.awaited.front()->server), now);
   }
   return volume->is_healthy ? "the volume has three full copies"
                             : "a superfluous replica waits to be deleted";

@@ -187,6 +187,11 @@ Placement::Cost Placement::get_cost(const Server& server, const PlacementRequest
   const double growth_bytes = request.is_empty_at_first ? 0 : server.get_growth_bytes(zone_.now);
   double load =
       server.get_usage(growth_bytes) + (kMemberRatioCost * zone_.get_member_ratio(server));
+  // An added server is the emptiest for long, and new volumes are often the busiest. The cost
+  // yields only to the avoidance of servers that are nearly full.
+  if (request.volume == nullptr && zone_.exceeds_recent_share(server)) {
+    load += kMemberRatioCost + kHighUsage;
+  }
   for (const ServerIndex index : request.peers) {
     const Server& peer = zone_.get_server(index);
     const double fullness =

@@ -423,6 +423,14 @@ RecoveryStatus RecoveryScheduler::get_status() const {
         return !server.view.is_reachable && !server.view.is_lost && !server.is_overdue;
       });
   status.is_correlated_fault = implementation_->hold_down.is_correlated();
+  for (const recovery::Server& server : implementation_->zone.get_servers()) {
+    if (status.volume_counts_by_copies[1] != 0 && !server.view.is_reachable &&
+        !server.view.is_lost && server.outage_start_time && !server.is_overdue_for_single_copy) {
+      status.second_copy_time =
+          std::max(status.second_copy_time.value_or(kDistantPast),
+                   *server.outage_start_time + implementation_->zone.settings.single_copy_delay);
+    }
+  }
   return status;
 }
 

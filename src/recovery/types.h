@@ -133,6 +133,11 @@ struct RecoveryStatus {
   bool is_correlated_fault = false;
   std::uint64_t running_grant_count = 0;
   std::uint64_t granted_bytes_per_second = 0;
+  // The budget of which the grants use the largest share: "zone", "rack R" or a server's id.
+  std::string binding_budget;
+  std::uint64_t binding_bytes_per_second = 0;
+  // By then, each volume with one copy gets a second. Empty if none waits for that.
+  std::optional<TimePoint> second_copy_time;
 
   std::uint64_t remaining_bytes = 0;  // Upper bound, including the copies that have not started.
   std::uint64_t sourceless_volume_count = 0;  // No full copy is reachable.

@@ -180,6 +180,7 @@ void Zone::update_volume(const proto::Volume& record) {
   const auto [entry, is_new] = volumes_.try_emplace(id);
   if (is_new) {
     entry->second = std::make_unique<Volume>();
+    highest_volume_id_ = std::max(highest_volume_id_, id);
     volume_ids_.insert(id);
   }
   Volume& volume = *entry->second;
@@ -585,6 +586,20 @@ double Zone::get_member_ratio(const Server& server, int added_member_count) cons
                        static_cast<double>(std::max<std::uint64_t>(capacity_bytes_, 1));
   return (static_cast<double>(server.member_count) + added_member_count) /
          std::max(share * static_cast<double>(member_count_), 1.0);
+}
+
+// Volume ids are consecutive, except for jumps that only end the limit early.
+bool Zone::exceeds_recent_share(const Server& server) const {
+  constexpr std::size_t kBurstCount = 3;
+  constexpr double kMaxShareFactor = 1.75;
+  if (server.volumes.size() < kBurstCount) {
+    return false;
+  }
+  const double share = static_cast<double>(kCopyCount * server.view.capacity_bytes) /
+                       static_cast<double>(std::max<std::uint64_t>(capacity_bytes_, 1));
+  const VolumeId first_id = *std::next(server.volumes.rbegin(), kBurstCount - 1);
+  return kMaxShareFactor * share * static_cast<double>(highest_volume_id_ + 1 - first_id) <
+         kBurstCount;
 }
 
 std::uint64_t Zone::get_total_headroom() const {

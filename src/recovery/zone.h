@@ -285,6 +285,8 @@ class Zone {
                                                std::uint64_t floor_percent) const;
   // Returns the member count of `server` relative to its share by capacity.
   [[nodiscard]] double get_member_ratio(const Server& server, int added_member_count = 0) const;
+  // Returns whether one more new volume would give `server` about twice its share of the newest.
+  [[nodiscard]] bool exceeds_recent_share(const Server& server) const;
   [[nodiscard]] std::uint64_t get_total_headroom() const;
 
   // Both count the servers that are not lost.
@@ -333,6 +335,7 @@ class Zone {
   std::uint64_t server_count_ = 0;
   std::uint64_t max_rack_server_count_ = 0;
   std::uint64_t member_count_ = 0;
+  VolumeId highest_volume_id_ = 0;
   std::uint64_t capacity_bytes_ = 0;  // Of the servers that are neither lost nor draining.
   std::uint64_t topology_version_ = 0;
 };

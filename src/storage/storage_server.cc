@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "base/version.h"
 #include "storage/dispatch.h"
 #include "wire/codec.h"
 
@@ -147,6 +148,8 @@ void StorageServer::send_registration(bool include_activations) {
   registration.set_row(options_.row);
   registration.set_rack(options_.rack);
   registration.set_host(options_.host);
+  registration.set_device(options_.device);
+  registration.set_version(kVersion);
   registration.set_is_for_rebuild(include_activations);
   if (include_activations) {
     revocation_relay_.get_log().copy_after(0, *registration.mutable_revocations());

@@ -93,7 +93,8 @@ Status run_storage(const NodeConfig& config) {
                         .config_nodes = get_config_nodes(config),
                         .lease_duration = config.lease_duration,
                         .failure_timeout = config.failure_timeout,
-                        .forward_after_sync = config.storage.forward_after_sync});
+                        .forward_after_sync = config.storage.forward_after_sync,
+                        .device = config.get_store_path()});
   const MetricsSource metrics{
       loop.get(), [&server](MetricsWriter& writer) { write_storage_metrics(server, writer); }};
   CATENA_ASSIGN_OR_RETURN(const auto metrics_server,

@@ -4,6 +4,7 @@
 const REQUEST_TIMEOUT_MS = 3000;
 
 class TokenError extends Error {}
+class StaleError extends Error {}
 
 // A bookmark of the form https://user:TOKEN@address/ logs in too.
 let token = sessionStorage.getItem("token") ?? decodeURIComponent(new URL(document.baseURI).password);
@@ -19,7 +20,10 @@ async function sendRequest(origin, target) {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   if (response.status === 401) {
-    throw new TokenError();
+    throw new TokenError("The cluster did not accept this token.");
+  }
+  if (response.status === 403) {
+    throw new TokenError("The dashboard needs a token for all tenants.");
   }
   const body = await response.json();
   if (!response.ok) {
@@ -39,7 +43,9 @@ async function fetchStatus() {
     const answer = await sendRequest(origin, target);
     replicas = answer.body.config.replicas.length > 0 ? answer.body.config.replicas : replicas;
     if (answer.isStale) {
-      throw new Error(answer.body.stale_reason);
+      // The problems name the cause, such as the etcd members that are down.
+      const causes = answer.body.problems.filter(({ kind }) => kind !== "config_stale");
+      throw new StaleError([answer.body.stale_reason, ...causes.map(({ reason }) => reason)].join("; "));
     }
     leaderOrigin = origin;
     return answer.body;
@@ -47,9 +53,11 @@ async function fetchStatus() {
   try {
     return await askReplica(leaderOrigin);
   } catch (error) {
-    renderOutage(error);
+    if (getElement("connection").hidden) {
+      renderOutage(error);
+    }
     const origins = replicas.map((replica) => `https://${replica.admin_address}`);
     return Promise.any(origins.filter((origin) => origin !== leaderOrigin).map(askReplica))
-      .catch(() => Promise.reject(error));
+      .catch(({ errors }) => Promise.reject([error, ...errors].find((cause) => cause instanceof StaleError) ?? error));
   }
 }

@@ -48,7 +48,7 @@ async function pollStatus() {
     }
   } catch (error) {
     if (error instanceof TokenError) {
-      showLogin("The cluster did not accept this token.");
+      showLogin(error.message);
       return;
     }
     renderOutage(error);

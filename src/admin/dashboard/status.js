@@ -7,9 +7,10 @@ const NEW_COPY_FLOOR_FRACTION = 0.08;
 const collator = new Intl.Collator(undefined, { numeric: true });
 const receivedBytes = new Map();  // By server id, at the previous poll.
 
-function renderVolumes({ summary, config, volumes }) {
+function renderVolumes({ summary, config, volumes, versions }) {
   setText("safety", summary.headline, `badge ${summary.level === "ok" ? "good" : summary.level}`);
-  setText("leader", `Leader ${config.leader}, term ${config.term}`);
+  setText("leader", `Leader ${config.leader}, term ${config.term}; version ` +
+          versions.map(({ version }) => version || "unknown").join(" and "));
   setText("volume-total", formatCount(volumes.total, "volume"));
   setText("data", `Data: ${summary.data}. Survives ${summary.survives}.`);
   [...getElement("copies").rows].forEach((row, index) => {
@@ -35,7 +36,10 @@ function renderCharts({ history, time, guests, summary, recovery }) {
   setText("guests", summary.guests);
   setText("copy-rate", recovery.paused ? "Paused" : formatRate(history.at(-1)?.copy_bandwidth ?? 0),
           recovery.paused ? "figure warning" : "figure");
-  setText("copy-detail", `Budget ${formatRate(recovery.zone_bandwidth)}; ${formatCount(recovery.active_grants, "transfer")}`);
+  const isZoneBinding = ["", "zone"].includes(recovery.binding_budget);
+  setText("copy-detail", `Budget of ${isZoneBinding ? "the zone" : recovery.binding_budget}: ` +
+          `${formatRate(isZoneBinding ? recovery.zone_bandwidth : recovery.binding_bandwidth)}; ` +
+          formatCount(recovery.active_grants, "transfer"));
 }
 
 function renderSpace({ reachable_capacity_bytes: capacity, free_bytes: free, reserved_bytes: reserved,
@@ -84,6 +88,7 @@ function renderProblems(problems) {
         content.append(createElement("div", "muted",
           `Volumes: ${problem.volumes.join(", ")}${moreCount > 0 ? ` and ${formatNumber(moreCount)} more` : ""}`));
       }
+      content.append(...(problem.locations ?? []).map((location) => createElement("div", "muted", location)));
       return [content];
     });
     replaceIfChanged(item.firstChild.firstChild, problem.reason, () => [createSentence(problem.reason)]);
@@ -110,6 +115,7 @@ function renderServer(element, server) {
   element.className = `server ${level}`;
   element.style.setProperty("--used", `${Math.round(100 * used)}%`);
   element.title = `${server.id}: ${server.state}, ${server.mode}\n${server.address}\n` +
+                  `${server.device} on ${server.host}, version ${server.version || "unknown"}\n` +
                   `${formatPercent(used)} of ${formatSize(server.capacity_bytes)} used, ` +
                   formatCount(server.replica_count, "replica");
 }

@@ -37,7 +37,8 @@ async function findVolumes() {
 
 function createVolumeRow(explanation) {
   const { volume, causes } = explanation;
-  const isFailing = volume.health !== "unavailable" && causes.some(({ severity }) => severity === "critical");
+  const isFailing = volume.health !== "unavailable" &&
+    (volume.io_problem !== "" || causes.some(({ severity }) => severity === "critical"));
   const health = isFailing ? "I/O waits or fails" : volume.health;
   const level = isFailing ? "critical" : { healthy: "", unavailable: "critical" }[health] ?? "notice";
   const text = createElement("div", "explanation");

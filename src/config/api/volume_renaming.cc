@@ -34,7 +34,12 @@ Result<const VolumeState*> find_renamed_volume(const ZoneView& zone, VolumeId id
 Result<bool> try_renaming(const AdminContext& context, VolumeId id,
                           const admin::RenameVolumeRequest& request, TimePoint start_time) {
   const ZoneView& zone = context.zone;
-  CATENA_RETURN_IF_ERROR(find_renamed_volume(zone, id, request));
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_renamed_volume(zone, id, request));
+  if (!volume->record.volume().spec().export_table().exports().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {} has NVMe exports, whose names contain its own; delete them first",
+                      quote_text(request.name()));
+  }
   CATENA_RETURN_IF_ERROR(check_name_free(zone, request.new_name()));
   if (Status status = check_detached(zone, {id}); !status) {
     if (zone.get_time() - start_time < kReportTimeout) {

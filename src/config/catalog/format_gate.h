@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
@@ -17,6 +18,11 @@ class FormatGate {
       : committed_(committed), options_(options) {}
 
   void record_report(NodeId node, Format max_format, TimePoint now);
+  // Of a config replica, for the operator.
+  void record_version(NodeId node, const std::string& version) { versions_[node] = version; }
+  [[nodiscard]] std::string get_version(NodeId node) const {
+    return versions_.contains(node) ? versions_.at(node) : "";
+  }
 
   // Returns the nodes that keep the zone below kMaxFormat: those that are not removed and have not
   // reported it. The zone may enter that format once this is empty.
@@ -37,6 +43,7 @@ class FormatGate {
   const MetadataState& committed_;
   const ConfigOptions& options_;
   std::map<NodeId, Report> reports_;
+  std::map<NodeId, std::string> versions_;
 };
 
 }  // namespace catena::config

@@ -13,6 +13,8 @@
 #include "config/common/volume_labels.h"
 #include "config/status/damage_report.h"
 #include "config/status/guest_problems.h"
+#include "config/status/leader_survey.h"
+#include "config/status/node_versions.h"
 #include "config/status/server_problems.h"
 #include "config/status/status_problems.h"
 
@@ -31,6 +33,9 @@ std::string_view get_health(const ZoneView& zone, const VolumeState& volume) {
   }
   if (zone.scheduler.is_healthy(volume.id)) {
     return "healthy";
+  }
+  if (awaits_member_report(zone, volume)) {
+    return kUnknownState;
   }
   return count_copies(zone, volume) == 0 || zone.chains.blockers.contains(volume.id) ? "unavailable"
                                                                                      : "degraded";
@@ -171,6 +176,8 @@ void add_recovery(const ZoneView& zone, const RecoveryStatus& source,
   recovery.set_awaited_servers(source.awaited_server_count);
   recovery.set_active_grants(source.running_grant_count);
   recovery.set_granted_bandwidth(source.granted_bytes_per_second);
+  recovery.set_binding_budget(source.binding_budget);
+  recovery.set_binding_bandwidth(source.binding_bytes_per_second);
   recovery.set_volumes_blocked_on_space(source.blocked_volume_count);
   recovery.set_needed_capacity_bytes(source.blocked_bytes);
 }
@@ -328,6 +335,9 @@ admin::ServerInfo describe_server_record(const proto::ServerRecord& record) {
   info.set_address(record.address());
   info.set_row(record.row());
   info.set_rack(record.rack());
+  info.set_host(record.host());
+  info.set_device(record.device());
+  info.set_version(record.version());
   info.set_mode(absl::AsciiStrToLower(proto::ServerRecord::Mode_Name(record.mode())));
   info.set_capacity_bytes(record.capacity_bytes());
   return info;
@@ -441,6 +451,8 @@ admin::Response get_status(const ZoneView& zone, const admin::StatusRequest& req
   add_server_totals(zone, status);
   add_recovery(zone, recovery, status);
   add_config(zone, *status.mutable_config());
+  add_versions(zone, status);
+  mark_unknown_health(zone, status);
   add_problems(zone, status);
   *status.mutable_guests() = zone.guests.zone.describe();
   const std::deque<admin::ActivitySample>& history = zone.guests.history;

@@ -25,6 +25,22 @@ constexpr auto kLossWarnings = std::to_array<std::pair<std::string_view, std::st
      "holds"},
 });
 
+// Returns an empty string for a node whose host is unknown.
+std::string describe_location(const ZoneView& zone, NodeId node) {
+  if (get_role(node) == Role::kGateway) {
+    const std::string host = zone.gateways.find_host(node);
+    return host.empty() ? "" : fmt::format("{}: on {}", node, host);
+  }
+  const auto server = zone.committed.get_servers().find(node);
+  if (server == zone.committed.get_servers().end()) {
+    return {};
+  }
+  const proto::ServerRecord& record = server->second;
+  return fmt::format("{}: {}{}on {} in rack {}", node, record.device(),
+                     record.device().empty() ? "" : " ",
+                     record.host().empty() ? record.address() : record.host(), record.rack());
+}
+
 }  // namespace
 
 admin::Problem describe_problem(const ZoneView& zone, const Problem& problem) {
@@ -44,6 +60,10 @@ admin::Problem describe_problem(const ZoneView& zone, const Problem& problem) {
     // `catena status --wait` compares the gateways with those that it ignores.
     if (std::cmp_less(entry.nodes_size(), kMaxNamedCount) || problem.kind.starts_with("gateway")) {
       entry.add_nodes(format_node_id(node));
+    }
+    if (std::string location = describe_location(zone, node);
+        !location.empty() && std::cmp_less(entry.locations_size(), kMaxNamedCount)) {
+      entry.add_locations(std::move(location));
     }
   }
   for (const VolumeId id :

@@ -51,6 +51,25 @@ bool has_two_processes(const ServerState& server, TimePoint now) {
          server.last_duplicate_time - server.first_duplicate_time > kDuplicateProcessWindow / 2;
 }
 
+std::string describe_copy_start(const ZoneView& zone, TimePoint replacement_time) {
+  const TimePoint now = zone.get_time();
+  if (replacement_time <= now) {
+    return {};
+  }
+  const RecoveryStatus status = zone.scheduler.get_status();
+  const std::uint64_t count = status.volume_counts_by_copies[1];
+  const TimePoint second_copy_time = status.second_copy_time.value_or(now);
+  const std::string delay = format_seconds(replacement_time - now);
+  if (count == 0 || second_copy_time >= replacement_time) {
+    return "; new copies start in " + delay;
+  }
+  return fmt::format("; a second copy of {} volume{} with one {}, and the other copies start in {}",
+                     count, count == 1 ? "" : "s",
+                     second_copy_time > now ? "starts within " + format_seconds(second_copy_time - now)
+                                            : "is due",
+                     delay);
+}
+
 Problem describe_unreachable_servers(const ZoneView& zone, std::vector<NodeId> servers) {
   TimePoint silence_start = kDistantPast;
   TimePoint replacement_time = kNever;
@@ -65,8 +84,7 @@ Problem describe_unreachable_servers(const ZoneView& zone, std::vector<NodeId> s
       .reason = fmt::format(
           "{} {} been unreachable for {}{}", format_nodes(servers), is_single ? "has" : "have",
           format_seconds(now - std::max(silence_start, zone.catalog.start_time)),
-          replacement_time > now ? "; new copies start in " + format_seconds(replacement_time - now)
-                                 : ""),
+          describe_copy_start(zone, replacement_time)),
       .action = fmt::format("Start {} on its host, or repair the network. If it will not "
                             "return, run `catena server remove {}`",
                             is_single ? "it" : "each", servers.front()),

@@ -11,6 +11,7 @@
 #include "config/status/admin_reports.h"
 #include "config/status/damage_report.h"
 #include "config/status/guest_problems.h"
+#include "config/status/leader_survey.h"
 #include "config/status/server_problems.h"
 
 namespace catena::config {
@@ -45,7 +46,7 @@ std::optional<Problem> find_metadata_problem(const ZoneView& zone) {
         "config_rolled_back", Severity::kCritical,
         {"the config store was lost or rolled back, so no chain changes", "catena config rebuild"});
   }
-  if (zone.catalog.get_phase() == LeaderPhase::kVerifying) {
+  if (zone.catalog.get_phase() == LeaderPhase::kVerifying && !find_survey_problem(zone)) {
     Problem problem =
         make_problem("config_starting", Severity::kCritical,
                      {"the config service has restarted and waits for a majority of the servers",
@@ -268,6 +269,9 @@ Problem explain_copies(const ZoneView& zone, const VolumeState& volume) {
   if (std::optional<Problem> problem = find_metadata_problem(zone)) {
     return *std::move(problem);
   }
+  if (awaits_member_report(zone, volume)) {
+    return find_survey_problem(zone).value_or(Problem());
+  }
   if (std::optional<Problem> outage = find_outage(zone, volume)) {
     return *std::move(outage);
   }
@@ -294,7 +298,12 @@ Problem explain_copies(const ZoneView& zone, const VolumeState& volume) {
 void add_problems(const ZoneView& zone, admin::ClusterStatus& status) {
   Problems problems;
   add_config_problems(zone, problems);
-  add_outages(zone, status.volumes().unavailable(), problems);
+  if (std::optional<Problem> survey = find_survey_problem(zone)) {
+    problems.push_back(*std::move(survey));
+  }
+  if (status.volumes().unknown() == 0) {
+    add_outages(zone, status.volumes().unavailable(), problems);
+  }
   std::ranges::move(list_guest_problems(zone), std::back_inserter(problems));
   add_drain_problems(zone, problems);
   std::ranges::move(list_server_problems(zone), std::back_inserter(problems));

@@ -60,10 +60,10 @@ std::optional<HttpResponse> answer_without_token(const HttpRequest& request) {
 
 // A browser answers a Basic challenge with a dialog of its own, which cannot show an error.
 HttpResponse refuse_token(const HttpRequest& request) {
-  HttpResponse response =
-      is_dashboard_page(request)
-          ? serve_file("text/html; charset=utf-8", kDashboardHtml)
-          : encode_api_error({ErrorCode::kPermissionDenied, "the admin token is missing, wrong or revoked"});
+  HttpResponse response = is_dashboard_page(request)
+                              ? serve_file("text/html; charset=utf-8", kDashboardHtml)
+                              : encode_api_error({ErrorCode::kPermissionDenied,
+                                                  "the admin token is missing, wrong or revoked"});
   response.status = 401;
   const bool is_bearer = is_dashboard_page(request) ||
                          get_header(request.headers, "authorization").starts_with("Bearer");
@@ -120,7 +120,8 @@ double get_cost(const HttpRequest& http_request, const admin::Request& request) 
   if (http_request.method == "GET") {
     return RequestLimiter::kQueryCost;
   }
-  return RequestLimiter::kChangeCost * std::max(convert_selected_field(request).value("count", 1.0), 1.0);
+  return RequestLimiter::kChangeCost *
+         std::max(convert_selected_field(request).value("count", 1.0), 1.0);
 }
 
 TimePoint get_time() { return TimePoint(std::chrono::steady_clock::now().time_since_epoch()); }

@@ -50,7 +50,8 @@ void AdminCommand::set_action(
   set_cluster_action(
       app, [command = *this, action = std::move(action)](const ClusterConfig& cluster) -> Status {
         CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
-        Status status = action({client, command.app.count("--json") > 0, cluster}, *command.request);
+        Status status =
+            action({client, command.app.count("--json") > 0, cluster}, *command.request);
         if (const std::optional<Staleness>& staleness = client.get_staleness();
             staleness && !is_retryable(status)) {
           throw StaleAnswerError(fmt::format("{}this answer may be out of date: {}",

@@ -193,7 +193,7 @@ struct AdminBackend {
 };
 
 Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend,
-    std::shared_ptr<const TokenTable> tokens) {
+                                                    std::shared_ptr<const TokenTable> tokens) {
   const NodeConfig& config = backend.config;
   const std::filesystem::path& token_file = config.credentials.admin_token_file;
   CATENA_RETURN_IF_ERROR(load_admin_token(token_file));

@@ -14,8 +14,8 @@ constexpr Duration kDrainPollInterval = 500ms;
 Status list_servers(const CommandContext& context, admin::Request& request) {
   CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
   JsonListPrinter json;
-  std::vector<TableRow> rows{
-      {"ID", "RACK", "ADDRESS", "STATE", "MODE", "REPLICAS", "USED", "CAPACITY", "VERSION", "HOST", "DEVICE"}};
+  std::vector<TableRow> rows{{"ID", "RACK", "ADDRESS", "STATE", "MODE", "REPLICAS", "USED",
+                              "CAPACITY", "VERSION", "HOST", "DEVICE"}};
   for (const admin::ServerInfo& server : response.server_list().servers()) {
     json.add_element(server);
     const bool is_known = server.state() != kUnknownState;

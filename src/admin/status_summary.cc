@@ -232,7 +232,8 @@ void summarize_status(ClusterStatus& status) {
   summary.set_headline(fmt::format("{}{}: {}", is_stale ? "UNCONFIRMED, last seen as " : "",
                                    absl::AsciiStrToUpper(std::string(level)), cause));
   summary.set_data(describe_safety(status));
-  summary.set_survives(status.volumes().unknown() > 0 ? "an unknown loss" : describe_survivable_loss(status));
+  summary.set_survives(status.volumes().unknown() > 0 ? "an unknown loss"
+                                                      : describe_survivable_loss(status));
   summary.set_guests(describe_io(status.guests()));
   summary.set_space(describe_space(status.space()));
   summary.set_recovery(describe_recovery(status));

@@ -130,9 +130,10 @@ Status list_credentials(const CommandContext& context, admin::Request& request) 
   std::vector<TableRow> rows{{"IDENTITY", "TENANT", "STATE", "CLIENTS", "GATEWAYS", "VOLUMES"}};
   for (const admin::CredentialInfo& credential : response.credential_list().credentials()) {
     json.add_element(credential);
-    rows.push_back({credential.identity(), credential.tenant(), credential.state(),
-                    context.client.get_staleness() ? "?" : std::to_string(credential.client_count()),
-                    join_names(credential.gateways()), join_names(credential.volumes())});
+    rows.push_back(
+        {credential.identity(), credential.tenant(), credential.state(),
+         context.client.get_staleness() ? "?" : std::to_string(credential.client_count()),
+         join_names(credential.gateways()), join_names(credential.volumes())});
   }
   context.is_json ? json.print() : print_table(rows);
   return {};
@@ -174,7 +175,8 @@ void add_tenant_commands(CLI::App& program) {
 
   CLI::App& credentials = get_command_group(program, "credential", "Manage NBD credentials");
   add_create_credential_command(credentials);
-  AdminCommand(credentials, "list", "List credentials and their clients").set_action(list_credentials);
+  AdminCommand(credentials, "list", "List credentials and their clients")
+      .set_action(list_credentials);
   add_revoke_command(credentials);
   add_resume_command(credentials);
 }

@@ -245,7 +245,8 @@ void add_resize_command(CLI::App& group) {
 }
 
 void add_update_command(CLI::App& group) {
-  const AdminCommand command(group, "update", "Set the limits, labels or protection of a volume, or make it read-only");
+  const AdminCommand command(
+      group, "update", "Set the limits, labels or protection of a volume, or make it read-only");
   auto* update = command.request->mutable_update_volume();
   command.add_argument("name", update->mutable_name(), kNameHelp);
   add_limit_options(command, update);
@@ -437,8 +438,8 @@ void add_volume_commands(CLI::App& program) {
   CLI::App& group = get_command_group(program, "volume", "Manage volumes");
   for (const auto add_command :
        {add_create_command, add_list_command, add_show_command, add_resize_command,
-        add_update_command, add_rename_command, add_delete_command, add_ownership_commands, add_explain_command,
-        add_confirm_command, add_salvage_command}) {
+        add_update_command, add_rename_command, add_delete_command, add_ownership_commands,
+        add_explain_command, add_confirm_command, add_salvage_command}) {
     add_command(group);
   }
 }

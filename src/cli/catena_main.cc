@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/commands.h"
-#include "bench/commands.h"
 #include "base/version.h"
+#include "bench/commands.h"
 #include "cli/commands.h"
 #include "command/command.h"
 #include "drill/commands.h"

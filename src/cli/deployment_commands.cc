@@ -52,7 +52,8 @@ std::string describe_next_action(const Rotation& rotation) {
 }
 
 Status apply_inventory(const std::filesystem::path& inventory_file,
-                       const std::filesystem::path& directory, const DeploymentOptions& options = {}) {
+                       const std::filesystem::path& directory,
+                       const DeploymentOptions& options = {}) {
   CATENA_ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(inventory_file));
   if (LocalCluster::open(directory)) {
     return make_error(ErrorCode::kFailedPrecondition, "'{}' holds a cluster of `catena dev up`",
@@ -68,11 +69,13 @@ Status apply_inventory(const std::filesystem::path& inventory_file,
     fmt::print("{}\n", format_node_change(change, options.is_dry_run));
   }
   if (options.is_dry_run) {
-    fmt::print("{}Nothing was written.\n", changes.empty() ? "No node would be added, moved or removed. " : "");
+    fmt::print("{}Nothing was written.\n",
+               changes.empty() ? "No node would be added, moved or removed. " : "");
     return {};
   }
   fmt::print("Copy {} to /etc/catena on each {}.\n  export CATENA_CLUSTER={}\n",
-             (directory / kHostsDirectoryName / "HOST").string(), describe_next_action(options.rotation),
+             (directory / kHostsDirectoryName / "HOST").string(),
+             describe_next_action(options.rotation),
              quote_for_shell(std::filesystem::absolute(directory / kClusterFileName)));
   return {};
 }
@@ -144,8 +147,9 @@ void add_init_command(CLI::App& program) {
       ->type_name("STEP");
   CLI::Option* nbd_step =
       command
-          .add_option("--rotate-nbd-ca", options->nbd_rotation_step,
-                      "Replace the CA of the gateways' and tenants' certificates: begin, then finish")
+          .add_option(
+              "--rotate-nbd-ca", options->nbd_rotation_step,
+              "Replace the CA of the gateways' and tenants' certificates: begin, then finish")
           ->type_name("STEP");
   command.add_flag("--force", options->is_forced, "Do not check the cluster's credentials")
       ->needs(nbd_step);

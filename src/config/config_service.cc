@@ -92,10 +92,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     if (leader_) {
       handle_admin_request(request, std::move(set_result));
     } else {
-      run_authorized(request, std::move(set_result),
-                     [this](const admin::Request& query, AdminCallback callback) {
-                       callback(answer_from_committed_state({options_, committed_, gateways_}, query));
-                     });
+      run_authorized(
+          request, std::move(set_result),
+          [this](const admin::Request& query, AdminCallback callback) {
+            callback(answer_from_committed_state({options_, committed_, gateways_}, query));
+          });
     }
     return result;
   }

@@ -37,25 +37,27 @@ Binding bind_rotation_step(RotationStep& value) {
 }
 
 Schema make_schema(ClusterSecrets& secrets) {
-  return {
-      .fields = {
-          {"cluster_id", bind_cluster_id(secrets.cluster_id), kRequired},
-          {"cluster_secret", bind_secret(secrets.cluster_secret), kRequired},
-          {"admin_token", bind_string(secrets.admin_token), kRequired},
-          {"rotation_step", bind_rotation_step(secrets.rotation_step)},
-          {"alternate_cluster_secret", bind_secret(secrets.alternate_cluster_secret)},
-          {"control_ca.certificate", bind_string(secrets.control_authority.certificate), kRequired},
-          {"control_ca.private_key", bind_string(secrets.control_authority.private_key), kRequired},
-          {"nbd_ca.certificate", bind_string(secrets.nbd_authority.certificate), kRequired},
-          {"nbd_ca.private_key", bind_string(secrets.nbd_authority.private_key), kRequired},
-          {"alternate_control_ca.certificate",
-           bind_string(secrets.alternate_control_authority.certificate)},
-          {"alternate_control_ca.private_key",
-           bind_string(secrets.alternate_control_authority.private_key)},
-          {"next_nbd_ca.certificate", bind_string(secrets.next_nbd_authority.certificate)},
-          {"next_nbd_ca.private_key", bind_string(secrets.next_nbd_authority.private_key)},
-      },
-      .value_arrays = {{"old_nbd_identities", &secrets.old_nbd_identities, bind_string}}};
+  return {.fields =
+              {
+                  {"cluster_id", bind_cluster_id(secrets.cluster_id), kRequired},
+                  {"cluster_secret", bind_secret(secrets.cluster_secret), kRequired},
+                  {"admin_token", bind_string(secrets.admin_token), kRequired},
+                  {"rotation_step", bind_rotation_step(secrets.rotation_step)},
+                  {"alternate_cluster_secret", bind_secret(secrets.alternate_cluster_secret)},
+                  {"control_ca.certificate", bind_string(secrets.control_authority.certificate),
+                   kRequired},
+                  {"control_ca.private_key", bind_string(secrets.control_authority.private_key),
+                   kRequired},
+                  {"nbd_ca.certificate", bind_string(secrets.nbd_authority.certificate), kRequired},
+                  {"nbd_ca.private_key", bind_string(secrets.nbd_authority.private_key), kRequired},
+                  {"alternate_control_ca.certificate",
+                   bind_string(secrets.alternate_control_authority.certificate)},
+                  {"alternate_control_ca.private_key",
+                   bind_string(secrets.alternate_control_authority.private_key)},
+                  {"next_nbd_ca.certificate", bind_string(secrets.next_nbd_authority.certificate)},
+                  {"next_nbd_ca.private_key", bind_string(secrets.next_nbd_authority.private_key)},
+              },
+          .value_arrays = {{"old_nbd_identities", &secrets.old_nbd_identities, bind_string}}};
 }
 
 Result<CertificateAuthority> create_authority(std::string_view purpose, std::uint64_t cluster_id,

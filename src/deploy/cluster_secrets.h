@@ -41,8 +41,9 @@ struct ClusterSecrets {
   Secret alternate_cluster_secret{};
   CertificateAuthority alternate_control_authority;
 
-  // Between the two steps of its rotation, this CA signs tenants' certificates and both are trusted.
-  // Gateways keep certificates of the old one, the only one that a running QEMU has loaded.
+  // Between the two steps of its rotation, this CA signs tenants' certificates and both are
+  // trusted. Gateways keep certificates of the old one, the only one that a running QEMU has
+  // loaded.
   CertificateAuthority next_nbd_authority;
   std::vector<std::string> old_nbd_identities;  // Their certificates may be from the old CA.
 };

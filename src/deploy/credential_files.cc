@@ -76,9 +76,9 @@ Status write_node_credentials(const ClusterSecrets& secrets, NodeId node, const 
   CertificateSubject subject{.common_name = format_node_id(node), .hosts = {host}};
   if (get_role(node) == Role::kGateway) {
     subject.hosts.emplace_back(kTlsSocketHostName);
-    return write_certificate_files(
-        secrets.nbd_authority, format_nbd_authorities(secrets), subject,
-        get_node_private_key(secrets.nbd_authority, files, directory), files, directory);
+    return write_certificate_files(secrets.nbd_authority, format_nbd_authorities(secrets), subject,
+                                   get_node_private_key(secrets.nbd_authority, files, directory),
+                                   files, directory);
   }
   subject.is_client = true;
   CATENA_RETURN_IF_ERROR(

@@ -98,10 +98,9 @@ Status check_removals(const std::vector<NodeChange>& changes,
       refused.size() > names.size() ? fmt::format(" and {} more", refused.size() - names.size())
                                     : "",
       first.id,
-      first.detail.empty()
-          ? ""
-          : fmt::format(", or `--new-device {}=PATH` if {} has a new path", first.id,
-                        first.detail));
+      first.detail.empty() ? ""
+                           : fmt::format(", or `--new-device {}=PATH` if {} has a new path",
+                                         first.id, first.detail));
 }
 
 Status change_devices(const Inventory& inventory, const std::vector<std::string>& device_changes,

@@ -21,8 +21,8 @@ struct NodeChange {
   std::string detail;  // The device, or the changed values. May be empty.
 };
 
-// Compares `nodes` with the nodes that were not retired. Of their files, it compares the values that
-// locate a node and its data.
+// Compares `nodes` with the nodes that were not retired. Of their files, it compares the values
+// that locate a node and its data.
 std::vector<NodeChange> list_node_changes(
     const std::vector<NodeAssignment>& old_assignments, const std::vector<PlannedNode>& nodes,
     const std::function<std::filesystem::path(const NodeAssignment&)>& get_node_file);

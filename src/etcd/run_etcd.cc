@@ -86,8 +86,10 @@ Result<JoinPlan> prepare_data_directory(const NodeConfig& config) {
 
 // etcd 3.6 has added the name without the prefix, and 3.7 has only that.
 std::string get_san_flag() {
-  const std::string version = read_program_output("env -i PATH=\"$PATH\" etcd --version 2>/dev/null");
-  const bool has_prefix = version.contains("etcd Version: 3.4.") || version.contains("etcd Version: 3.5.");
+  const std::string version =
+      read_program_output("env -i PATH=\"$PATH\" etcd --version 2>/dev/null");
+  const bool has_prefix =
+      version.contains("etcd Version: 3.4.") || version.contains("etcd Version: 3.5.");
   return fmt::format("--{}peer-skip-client-san-verification", has_prefix ? "experimental-" : "");
 }
 

@@ -64,7 +64,8 @@ Status Authenticator::initialize_tls(const CertificateFiles& files) {
   // A resumed session would bypass revocation, and a renegotiation could change the identity.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, record_verification);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     record_verification);
   // With SSL_VERIFY_PEER, OpenSSL refuses a TLS 1.3 pre-shared key unless this context is set.
   const unsigned char session_context = 1;
   SSL_CTX_set_session_id_context(context, &session_context, sizeof(session_context));

@@ -49,8 +49,8 @@ class Authenticator {
       SSL* ssl, const std::optional<Principal>& offered_principal) const;
   // `principal` may come from another thread's authenticator, whose credentials may be newer.
   [[nodiscard]] bool is_revoked(const Principal& principal) const;
-  // Returns some of the identities that are or were valid here, and whose clients were refused since
-  // the last call.
+  // Returns some of the identities that are or were valid here, and whose clients were refused
+  // since the last call.
   [[nodiscard]] std::set<std::string> take_refused_identities() {
     return std::exchange(refused_identities_, {});
   }

@@ -55,8 +55,9 @@ std::string explain_second_copy(const Zone& zone, const HoldDown& hold_down, con
   }
   return copy_time >= replacement_time
              ? ""
-             : fmt::format("a second copy starts in {}; ",
-                           format_duration(std::chrono::ceil<std::chrono::seconds>(copy_time - now)));
+             : fmt::format(
+                   "a second copy starts in {}; ",
+                   format_duration(std::chrono::ceil<std::chrono::seconds>(copy_time - now)));
 }
 
 }  // namespace

@@ -6,12 +6,12 @@
 #include "config/api/admin_tokens.h"
 #include "config/api/admin_volumes.h"
 #include "config/api/authorization.h"
-#include "config/api/metadata_restore.h"
-#include "config/api/volume_renaming.h"
-#include "config/catalog/tokens.h"
 #include "config/api/incomplete_volumes.h"
+#include "config/api/metadata_restore.h"
 #include "config/api/revocation_delivery.h"
 #include "config/api/revocation_guard.h"
+#include "config/api/volume_renaming.h"
+#include "config/catalog/tokens.h"
 #include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
 #include "config/status/admin_top.h"
@@ -85,7 +85,8 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
     case admin::Request::kListUsage:
       return list_usage(zone_, get_tenant_scope(zone_.committed, request), &zone_.guests);
     case admin::Request::kListCredentials:
-      return list_credentials(zone_.committed, get_tenant_scope(zone_.committed, request), &zone_.guests);
+      return list_credentials(zone_.committed, get_tenant_scope(zone_.committed, request),
+                              &zone_.guests);
     case admin::Request::kListTenants:
     case admin::Request::kListTokens:
     case admin::Request::kGetBackup:

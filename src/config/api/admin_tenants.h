@@ -29,8 +29,8 @@ AdminResult revoke_credential(Catalog& catalog, const admin::CredentialName& req
 // A rebuild suspends every credential, because the store may have forgotten its revocation.
 AdminResult resume_credentials(Catalog& catalog, const admin::ResumeCredentialsRequest& request);
 
-// Adds what the store lacks of a tenant from a backup, and returns whether there was any. It leaves a
-// deleted tenant, and a later one of the same name, unchanged.
+// Adds what the store lacks of a tenant from a backup, and returns whether there was any. It leaves
+// a deleted tenant, and a later one of the same name, unchanged.
 Result<bool> merge_saved_tenant(Catalog& catalog, const proto::TenantRecord& saved);
 
 }  // namespace catena::config

@@ -8,8 +8,8 @@ namespace catena::config {
 AdminResult create_token(Catalog& catalog, const admin::CreateTokenRequest& request);
 AdminResult revoke_token(Catalog& catalog, const admin::TokenName& request);
 
-// Fails if `name`, which an object of `tenant` is to get, is in the namespace of another tenant that
-// has a token.
+// Fails if `name`, which an object of `tenant` is to get, is in the namespace of another tenant
+// that has a token.
 Status check_name_unreserved(const Catalog& catalog, std::string_view name,
                              std::string_view tenant);
 

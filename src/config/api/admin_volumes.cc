@@ -222,9 +222,10 @@ class VolumeCreation {
 
 Status check_unprotected(const proto::VolumeSpec& spec) {
   if (spec.has_deletion_protection()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {} is protected from deletion; see `catena volume update --unprotect`",
-                      quote_text(spec.name()));
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "volume {} is protected from deletion; see `catena volume update --unprotect`",
+        quote_text(spec.name()));
   }
   return {};
 }
@@ -496,19 +497,17 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
   if (request.deletion_protection() || !request.labels().empty()) {
     CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a protection or label"));
   }
-  CATENA_ASSIGN_OR_RETURN(
-      Labels labels,
-      change_labels(volume->record.labels().entries(), request.labels(), request.remove_labels()));
-  context.catalog.change_volume(
-      volume->id, VolumeWrite::kForMembers,
-      [&](proto::VolumeRecord& record) {
-        apply_update(request, record);
-        if (labels.empty()) {
-          record.clear_labels();
-        } else {
-          *record.mutable_labels()->mutable_entries() = std::move(labels);
-        }
-      });
+  CATENA_ASSIGN_OR_RETURN(Labels labels, change_labels(volume->record.labels().entries(),
+                                                       request.labels(), request.remove_labels()));
+  context.catalog.change_volume(volume->id, VolumeWrite::kForMembers,
+                                [&](proto::VolumeRecord& record) {
+                                  apply_update(request, record);
+                                  if (labels.empty()) {
+                                    record.clear_labels();
+                                  } else {
+                                    *record.mutable_labels()->mutable_entries() = std::move(labels);
+                                  }
+                                });
   // A gateway that is cut off gets the read-only flag from the chain.
   auto is_updated =
       [&context, &zone, needs_chain = request.has_read_only() || request.has_size_bytes(),

@@ -172,8 +172,9 @@ Status limit_to_tenant(const Rule& rule, const admin::TokenInfo& token, Message&
     return make_error(ErrorCode::kInvalidArgument, "count={} exceeds a tenant's limit of {}",
                       get_count(operation), kMaxCountPerRequest);
   }
-  return rule.new_name.empty() ? Status()
-                               : check_namespace(get_text(operation, rule.new_name), token.tenant());
+  return rule.new_name.empty()
+             ? Status()
+             : check_namespace(get_text(operation, rule.new_name), token.tenant());
 }
 
 Status check_volume_targets(const Catalog& catalog, const Rule& rule, const Request& request,

@@ -51,7 +51,7 @@ RequestLog::Entry& RequestLog::get_or_add_entry(const std::string& id) {
 AdminOperation RequestLog::start_attempt(const admin::Request& request,
                                          const std::function<AdminOperation()>& start_change) {
   const Status scope = check_tenant_scope(catalog_, request);
-  const Result<bool> has_target = 
+  const Result<bool> has_target =
       scope ? check_expected_id(catalog_, request) : std::unexpected(scope.error());
   const auto start_operation = [&] {
     return has_target ? start_change()

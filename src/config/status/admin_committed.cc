@@ -4,9 +4,9 @@
 
 #include "base/assign_or_return.h"
 #include "config/catalog/tokens.h"
-#include "config/status/metadata_backup.h"
 #include "config/status/admin_reports.h"
 #include "config/status/credential_clients.h"
+#include "config/status/metadata_backup.h"
 
 namespace catena::config {
 namespace {
@@ -123,10 +123,12 @@ admin::Response list_settings(const RecoverySettings& values) {
   return response;
 }
 
-admin::Response list_usage(const ReplicaView& replica, const std::string& tenant_scope, const GuestMonitor* guests) {
+admin::Response list_usage(const ReplicaView& replica, const std::string& tenant_scope,
+                           const GuestMonitor* guests) {
   admin::Response response;
   admin::UsageList& list = *response.mutable_usage_list();
-  for (const auto& [name, usage] : select_tenants(replica.committed.get_usage_records(), tenant_scope)) {
+  for (const auto& [name, usage] :
+       select_tenants(replica.committed.get_usage_records(), tenant_scope)) {
     double end_time = replica.options.get_unix_time();
     if (guests != nullptr) {
       if (const auto tenant = guests->tenants.find(name);

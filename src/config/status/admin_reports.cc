@@ -384,10 +384,10 @@ AdminResult explain_volume(const ZoneView& zone, const admin::VolumeName& reques
   return response;
 }
 
-admin::Response list_volume_page(
-    const MetadataState& committed, const admin::ListVolumesRequest& request,
-    const std::function<bool(VolumeId)>& is_selected,
-    const std::function<admin::VolumeInfo(VolumeId)>& describe_entry) {
+admin::Response list_volume_page(const MetadataState& committed,
+                                 const admin::ListVolumesRequest& request,
+                                 const std::function<bool(VolumeId)>& is_selected,
+                                 const std::function<admin::VolumeInfo(VolumeId)>& describe_entry) {
   const std::uint64_t limit =
       request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize);
   admin::Response response;

@@ -15,10 +15,10 @@ void count_server_record(const proto::ServerRecord& record, admin::ClusterStatus
 void describe_recovery_settings(const RecoverySettings& settings,
                                 const proto::ClusterRecord& cluster,
                                 admin::ClusterStatus::Recovery& recovery);
-admin::Response list_volume_page(
-    const MetadataState& committed, const admin::ListVolumesRequest& request,
-    const std::function<bool(VolumeId)>& is_selected,
-    const std::function<admin::VolumeInfo(VolumeId)>& describe_entry);
+admin::Response list_volume_page(const MetadataState& committed,
+                                 const admin::ListVolumesRequest& request,
+                                 const std::function<bool(VolumeId)>& is_selected,
+                                 const std::function<admin::VolumeInfo(VolumeId)>& describe_entry);
 
 // Returns the number of full members that are reachable.
 std::size_t count_copies(const ZoneView& zone, const VolumeState& volume);

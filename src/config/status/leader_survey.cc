@@ -5,7 +5,8 @@
 namespace catena::config {
 namespace {
 
-// The failure detector declares a silent server unreachable earlier, unless the leader is overloaded.
+// The failure detector declares a silent server unreachable earlier, unless the leader is
+// overloaded.
 constexpr Duration kMaxSurveyDuration = 15s;
 // The followers confirm the store with their next status.
 constexpr Duration kMaxStoreCheckDuration = 3s;

@@ -15,6 +15,7 @@ inline constexpr std::string_view kBackupRevocationPrefix = "revoked/";  // The 
 inline constexpr std::string_view kBackupSettingPrefix = "setting/";
 inline constexpr std::string_view kBackupTenantPrefix = "tenant/";  // TenantRecord.
 
-admin::Response get_backup_page(const MetadataState& committed, const admin::BackupRequest& request);
+admin::Response get_backup_page(const MetadataState& committed,
+                                const admin::BackupRequest& request);
 
 }  // namespace catena::config

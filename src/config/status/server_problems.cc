@@ -63,11 +63,11 @@ std::string describe_copy_start(const ZoneView& zone, TimePoint replacement_time
   if (count == 0 || second_copy_time >= replacement_time) {
     return "; new copies start in " + delay;
   }
-  return fmt::format("; a second copy of {} volume{} with one {}, and the other copies start in {}",
-                     count, count == 1 ? "" : "s",
-                     second_copy_time > now ? "starts within " + format_seconds(second_copy_time - now)
-                                            : "is due",
-                     delay);
+  return fmt::format(
+      "; a second copy of {} volume{} with one {}, and the other copies start in {}", count,
+      count == 1 ? "" : "s",
+      second_copy_time > now ? "starts within " + format_seconds(second_copy_time - now) : "is due",
+      delay);
 }
 
 Problem describe_unreachable_servers(const ZoneView& zone, std::vector<NodeId> servers) {
@@ -79,17 +79,16 @@ Problem describe_unreachable_servers(const ZoneView& zone, std::vector<NodeId> s
   }
   const bool is_single = servers.size() == 1;
   const TimePoint now = zone.get_time();
-  return {
-      .kind = "server_unreachable",
-      .reason = fmt::format(
-          "{} {} been unreachable for {}{}", format_nodes(servers), is_single ? "has" : "have",
-          format_seconds(now - std::max(silence_start, zone.catalog.start_time)),
-          describe_copy_start(zone, replacement_time)),
-      .action = fmt::format("Start {} on its host, or repair the network. If it will not "
-                            "return, run `catena server remove {}`",
-                            is_single ? "it" : "each", servers.front()),
-      .command = make_start_command(servers.front()),
-      .nodes = std::move(servers)};
+  return {.kind = "server_unreachable",
+          .reason = fmt::format(
+              "{} {} been unreachable for {}{}", format_nodes(servers), is_single ? "has" : "have",
+              format_seconds(now - std::max(silence_start, zone.catalog.start_time)),
+              describe_copy_start(zone, replacement_time)),
+          .action = fmt::format("Start {} on its host, or repair the network. If it will not "
+                                "return, run `catena server remove {}`",
+                                is_single ? "it" : "each", servers.front()),
+          .command = make_start_command(servers.front()),
+          .nodes = std::move(servers)};
 }
 
 void add_volumes(const ZoneView& zone, Problem& problem) {

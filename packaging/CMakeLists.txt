@@ -5,7 +5,8 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system PATTERN sysusers.conf 
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME catena.conf)
 install(FILES completion/catena.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
         RENAME catena)
-install(DIRECTORY apparmor examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/catena)
+install(DIRECTORY apparmor examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/catena
+        USE_SOURCE_PERMISSIONS)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
 

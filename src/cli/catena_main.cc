@@ -46,7 +46,7 @@ int main(int argument_count, char** arguments) {
   spdlog::cfg::load_env_levels();
 
   CLI::App program("Catena, a chain-replicated network block store for virtual machines", "catena");
-  program.set_version_flag("--version", std::string("catena ") + kVersion);
+  program.set_version_flag("--version", std::string("catena ") + catena::kVersion);
   program.add_option("--cluster", "The cluster file; default $CATENA_CLUSTER")->type_name("FILE");
   program.require_subcommand(1);
   catena::add_admin_commands(program);

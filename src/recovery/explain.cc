@@ -42,7 +42,7 @@ std::string explain_hold_down(const HoldDown& hold_down, const Server& server, T
 std::string explain_second_copy(const Zone& zone, const HoldDown& hold_down, const Volume& volume,
                                 const VolumePlan& plan, TimePoint now) {
   TimePoint copy_time = now;
-  TimePoint replacement_time = kNever;
+  TimePoint replacement_time = TimePoint::max();
   for (const Replica* replica : plan.awaited) {
     const Server& server = zone.get_server(replica->server);
     if (volume.copy_count != 1 || !server.outage_start_time) {

@@ -36,7 +36,7 @@ class PlacementTest : public testing::TestWithParam<std::uint64_t> {
   }
 
   std::uint64_t volume_count_ = 0;
-  RecoveryScheduler scheduler_{RecoverySettings(), 1};
+  RecoveryScheduler scheduler_{RecoverySettings(), 1, TimePoint()};
 };
 
 TEST_P(PlacementTest, AddedServerGetsMoreThanItsShareOfNewChainsButAtMostTwice) {

@@ -427,7 +427,7 @@ RecoveryStatus RecoveryScheduler::get_status() const {
     if (status.volume_counts_by_copies[1] != 0 && !server.view.is_reachable &&
         !server.view.is_lost && server.outage_start_time && !server.is_overdue_for_single_copy) {
       status.second_copy_time =
-          std::max(status.second_copy_time.value_or(kDistantPast),
+          std::max(status.second_copy_time.value_or(TimePoint::min()),
                    *server.outage_start_time + implementation_->zone.settings.single_copy_delay);
     }
   }

@@ -266,6 +266,11 @@ Result<bool> merge_saved_tenant(Catalog& catalog, const proto::TenantRecord& sav
   if (record.SerializeAsString() == previous.SerializeAsString()) {
     return false;
   }
+  // The servers may have forgotten a revocation that followed the backup.
+  if (record.suspended_credentials_size() > previous.suspended_credentials_size()) {
+    catalog.change_cluster(
+        [](proto::ClusterRecord& cluster) { cluster.set_has_lost_revocations(true); });
+  }
   catalog.write_tenant(record);
   return true;
 }

@@ -5,9 +5,6 @@
 namespace catena::config {
 namespace {
 
-// The failure detector declares a silent server unreachable earlier, unless the leader is
-// overloaded.
-constexpr Duration kMaxSurveyDuration = 15s;
 // The followers confirm the store with their next status.
 constexpr Duration kMaxStoreCheckDuration = 3s;
 
@@ -15,7 +12,7 @@ Duration get_leader_age(const ZoneView& zone) { return zone.get_time() - zone.ca
 
 bool is_awaited(const ZoneView& zone, const ServerState& server) {
   return is_unknown(server) && server.failure_time == kDistantPast &&
-         get_leader_age(zone) < kMaxSurveyDuration;
+         server.previous_incarnation == 0;
 }
 
 std::vector<NodeId> list_awaited_servers(const ZoneView& zone) {

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import random
+import re
 import shutil
+import tomllib
 
 import nbd
 import pytest
@@ -231,6 +233,47 @@ def test_admin_token_is_rotated_without_a_restart(deployment, work_directory):
         deployment.install_host(name)
     deployment.wait_for_servers(3)
     assert "admin token" in old_deployment.run_failing("status")
+
+
+def test_nbd_authority_is_rotated_beside_a_client_of_the_old_one(deployment, work_directory):
+    def create_credential(identity):
+        deployment.run("credential", "create", identity, "--tenant", "default")
+        deployment.run("tenant", "certificate", identity, "--dir", work_directory / identity)
+
+    def connect(identity):
+        handle = nbd.NBD()
+        handle.set_tls_certificates(str(work_directory / identity))
+        handle.connect_uri(f"nbds://{deployment.subnet}.4:{port}/{deployment.get_pinned_name('data')}")
+        return handle
+
+    def run_step(step):
+        deployment.apply_inventory("--rotate-nbd-ca", step)
+        deployment.restart_nodes("vm")
+
+    deployment.start_new_cluster("a", "b", "c", "vm")
+    deployment.wait_for_servers(3)
+    deployment.create_volume("data")
+    port = re.search(r"nbd_tls_address = .*:(\d+)", deployment.cluster_file.read_text())[1]
+    create_credential("old")
+    old_key = tomllib.loads((deployment.directory / "secrets.toml").read_text())["nbd_ca"]
+    run_step("begin")
+    create_credential("new")
+    for identity in ("old", "new"):
+        connect(identity).shutdown()
+    assert "credential 'old' is older" in deployment.run_failing(
+        "init", deployment.write_inventory(), "--dir", deployment.directory,
+        "--rotate-nbd-ca", "finish")
+
+    deployment.apply_inventory("--rotate-nbd-ca", "finish", "--force")
+    run_step("finish")
+    connect("new").shutdown()
+    assert old_key["private_key"] not in (deployment.directory / "secrets.toml").read_text()
+    # With both CAs it trusts the gateway, so that the gateway gets to refuse its certificate.
+    shutil.copy(work_directory / "new/ca-cert.pem", work_directory / "old")
+    with pytest.raises(nbd.Error):
+        connect("old")
+    wait_until(lambda: "refused a client of credential 'old'" in deployment.run("status").stdout,
+               "status reports the refusal")
 
 
 def test_issued_certificate_opens_the_tenants_volume(cluster, work_directory):

@@ -8,6 +8,7 @@ import pwd
 import socket
 import ssl
 import tomllib
+from unittest.mock import ANY
 
 import jsonschema
 import pytest
@@ -54,7 +55,7 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("set_tenant", name="acme", quota_bytes=4 * GIB)
     call("add_credential", tenant="acme", identity="alice")
     assert call("create_volume", name="d", tenant="acme", size_bytes=GIB, count=2) == {
-        "created_count": 2, "incomplete_name": ""}
+        "created_count": 2, "incomplete_name": "", "warning": ANY}
     call("complete_volume", 409, name="d0")
     assert len(call("list_volumes", limit=1)["volumes"]) == 1
     assert call("update_volume", name="d0", size_bytes=2 * GIB)["size_bytes"] == 2 * GIB
@@ -67,6 +68,11 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("salvage_volume", 422, name="d0", accept_loss=True)
     assert len(call("get_status", include_servers=True, history_seconds=9)["server_list"]) == 4
     assert call("list_tenants")["tenants"]
+    call("rename_volume", 409, name="d0", new_name="d1")
+    call("create_token", name="monitor", all_tenants=True, read_only=True, sha256="0" * 64)
+    assert len(call("list_tokens")["tokens"]) == 1
+    call("revoke_token", name="monitor")
+    call("restore_record", 422, **call("get_backup")["records"][0])
     call("delete_volume", name="d", count=2)
     call("resume_credentials", identity="alice")
     assert call("list_credentials")["credentials"][0]["client_count"] == 0

@@ -1,9 +1,11 @@
 """The dashboard in headless Chromium."""
 
+import json
+
 import pytest
 
 from admin_api import AdminApi
-from cluster import MIB, wait_until
+from cluster import CATENA, MIB, run_program, wait_until
 from dashboard_browser import enter_token, open_dashboard
 from guest_load import run_writer
 
@@ -56,6 +58,42 @@ def test_dashboard_drops_its_verdict_with_the_leader_and_follows_the_next(cluste
         wait_for_text(browser, "#leader", cluster.get_status()["config"]["leader"])
 
 
+def test_dashboard_keeps_the_cause_that_the_command_prints_without_an_etcd_quorum(cluster):
+    api = AdminApi(cluster)
+    with open_dashboard(api.get_address(), api.token) as browser:
+        wait_for_text(browser, "#safety", "OK")
+        cluster.kill("etcd-1", "etcd-2")
+
+        def has_printed_causes():
+            output = run_program(CATENA, "status", "--json", env=cluster.environment, check=False)
+            causes = [problem["reason"] for problem in json.loads(output.stdout or "{}").get(
+                "problems", []) if problem["kind"] == "config_replica"]
+            return causes and all(cause in get_text(browser, "#connection") for cause in causes)
+
+        wait_until(has_printed_causes, "the dashboard names the etcd members")
+
+
+def test_dashboard_lists_a_volume_whose_io_fails_as_not_healthy(cluster, work_directory):
+    for name in ("failing", "working"):
+        cluster.create_volume(name)
+    for name, *options in (("tenant", "--tenant", "default"),
+                           ("monitor", "--all-tenants", "--read-only")):
+        cluster.run("token", "create", name, "--dir", work_directory / name, *options)
+    with cluster.connect("failing") as handle, open_dashboard(
+            AdminApi(cluster).get_address(),
+            (work_directory / "tenant/api.token").read_text().strip()) as browser:
+        wait_for_text(browser, "#login-error", "needs a token for all tenants")
+        enter_token(browser, (work_directory / "monitor/api.token").read_text().strip())
+        wait_for_text(browser, "#volume-rows", "working")
+        handle.pwrite(bytes(4096), 0)
+        wait_until(lambda: cluster.run_json("volume", "show", "failing")["owner"], "it has an owner")
+        cluster.pause("gateway-1")
+        browser.find_element("id", "unhealthy").click()
+        wait_until(lambda: "I/O waits or fails" in (text := get_text(browser, "#volume-rows"))
+                   and "working" not in text, "only the failing volume is listed")
+        cluster.resume("gateway-1")
+
+
 def test_dashboard_shows_guests_and_explains_each_volume(cluster):
     cluster.create_volume("limited", "1G", "--iops-limit", 50)
     cluster.create_volume("idle", "1M", "--count", 20)
@@ -73,7 +111,7 @@ def test_dashboard_shows_guests_and_explains_each_volume(cluster):
         assert get_text(browser, "#racks .server") == "1,4,2,3"
 
         wait_for_text(browser, "#volume-note", "The first 15")
-        browser.find_element("id", "search").send_keys("imit")
+        browser.find_element("id", "search").send_keys("IMit")
         wait_for_text(browser, "#volume-rows", "for its limit of 50 IOPS")
         assert count_elements(browser, "#volume-rows tr") == 1
 
@@ -92,6 +130,7 @@ def test_dashboard_follows_a_server_failure_and_its_copy(cluster):
 
         cluster.kill(server)
         wait_for_text(browser, "#safety", f"{server} has been unreachable")
+        wait_for_text(browser, "#problem-list", f"{server}: {cluster.directory}/data/{server}/store on")
         wait_for_text(browser, "#data", "1 volume with two reachable copies")
         wait_for_text(browser, "#recovery", "waiting for 1 unreachable server")
         assert get_text(browser, "#racks .server.critical") == server.removeprefix("storage-")
@@ -101,6 +140,7 @@ def test_dashboard_follows_a_server_failure_and_its_copy(cluster):
         wait_until(lambda: browser.execute_script(
             "return document.querySelector('#copy-chart path').getBBox().height") > 40,
             "the copy rate fills its chart")
+        wait_for_text(browser, "#copy-detail", "Budget of storage-")
         assert browser.get_log("browser") == []
 
 

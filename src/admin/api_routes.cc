@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -227,6 +228,16 @@ HttpRequest encode_api_request(const admin::Request& request) {
       fields.erase(get_field_name(segment));
     } else {
       encoded.target += segment;
+    }
+  }
+  // A leader of an earlier version refuses the fields that it does not know.
+  const google::protobuf::Message& operation =
+      admin::Request::GetReflection()->GetMessage(request, field);
+  const Json defaults =
+      convert_to_json(*std::unique_ptr<google::protobuf::Message>(operation.New()));
+  for (const auto& [name, value] : defaults.items()) {
+    if (fields.contains(name) && fields[name] == value) {
+      fields.erase(name);
     }
   }
   if (route->has_body()) {

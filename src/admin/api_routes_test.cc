@@ -47,6 +47,13 @@ TEST(ApiRoutesTest, EveryOperationSurvivesEncodingWithEmptyAndAwkwardFields) {
   }
 }
 
+TEST(ApiRoutesTest, UnsetFieldsAreNotSentSoThatAnOlderLeaderAcceptsTheRequest) {
+  admin::Request request;
+  request.mutable_update_volume()->set_name("v");
+  request.mutable_update_volume()->set_iops_limit(0);
+  EXPECT_EQ(encode_api_request(request).body, R"({"iops_limit":0})");
+}
+
 TEST(ApiRoutesTest, BadRequestNamesTheCause) {
   const std::vector<std::pair<HttpRequest, std::string>> cases{
       {{"GET", "/v2/status"}, "/v2/status"},

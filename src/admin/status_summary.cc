@@ -126,7 +126,7 @@ std::string describe_budget(const ClusterStatus::Recovery& recovery) {
   }
   return fmt::format("the budget of {}, {}/s (recovery.{}_bandwidth)", budget,
                      format_size(recovery.binding_bandwidth()),
-                     budget.starts_with("rack ") ? "rack" : "server");
+                     budget.contains(' ') ? budget.substr(0, budget.find(' ')) : "server");
 }
 
 std::string describe_recovery(const ClusterStatus& status) {

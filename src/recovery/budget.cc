@@ -154,6 +154,8 @@ void BandwidthLedger::add_to_status(RecoveryStatus& status) const {
   for (const Server& server : zone_.get_servers()) {
     consider_budget(get_rate(rack_accounts_, server.get_rack()), settings.rack_bandwidth,
                     [&] { return "rack " + server.view.rack; });
+    consider_budget(get_rate(host_accounts_, server.location[kHostLevel]), settings.host_bandwidth,
+                    [&] { return fmt::format("host of {}", server.view.id); });
     consider_budget(get_rate(server_accounts_, server.index), settings.server_bandwidth,
                     [&] { return format_node_id(server.view.id); });
   }

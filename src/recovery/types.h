@@ -133,7 +133,8 @@ struct RecoveryStatus {
   bool is_correlated_fault = false;
   std::uint64_t running_grant_count = 0;
   std::uint64_t granted_bytes_per_second = 0;
-  // The budget of which the grants use the largest share: "zone", "rack R" or a server's id.
+  // The budget of which the grants use the largest share: "zone", "rack R",
+  // "host of storage-N" or a server's id.
   std::string binding_budget;
   std::uint64_t binding_bytes_per_second = 0;
   // By then, each volume with one copy gets a second. Empty if none waits for that.

@@ -243,7 +243,8 @@ def test_nbd_authority_is_rotated_beside_a_client_of_the_old_one(deployment, wor
     def connect(identity):
         handle = nbd.NBD()
         handle.set_tls_certificates(str(work_directory / identity))
-        handle.connect_uri(f"nbds://{deployment.subnet}.4:{port}/{deployment.get_pinned_name('data')}")
+        export_name = deployment.get_pinned_name("data")
+        handle.connect_uri(f"nbds://{deployment.subnet}.4:{port}/{export_name}")
         return handle
 
     def run_step(step):

@@ -49,7 +49,7 @@ def test_restart_script_takes_one_rack_at_a_time(work_directory, survived_rack_c
         ["a1"], ["a2"], ["b1"], ["c2"], ["a1", "a2"], ["b1", "b2"], ["c1", "c2"]]))
 
 
-def test_cluster_starts_with_an_etcd_that_has_no_experimental_flag(register_cluster, work_directory):
+def test_cluster_starts_with_an_etcd_without_experimental_flags(register_cluster, work_directory):
     """The script has the version and the flag of etcd 3.7, and runs the installed one."""
     real_etcd = shutil.which("etcd")
     version = run_program(real_etcd, "--version").stdout

@@ -113,7 +113,8 @@ def test_disk_element_is_printed_only_for_a_libvirt_that_reconnects(cluster, wor
     cluster.create_volume("data")
     arguments = ["volume", "qemu-args", "data", "--libvirt"]
     for version, has_disk in (("9.0.0", False), ("9.2", True), ("11.3.0", True)):
-        assert ("<disk " in cluster.run(*arguments, "--libvirt-version", version).stdout) == has_disk
+        xml = cluster.run(*arguments, "--libvirt-version", version).stdout
+        assert ("<disk " in xml) == has_disk
     installed_version = run_program("virsh", "--version").stdout.strip()
     assert cluster.run(*arguments).stdout == cluster.run(
         *arguments, "--libvirt-version", installed_version).stdout

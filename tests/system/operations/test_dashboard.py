@@ -86,7 +86,7 @@ def test_dashboard_lists_a_volume_whose_io_fails_as_not_healthy(cluster, work_di
         enter_token(browser, (work_directory / "monitor/api.token").read_text().strip())
         wait_for_text(browser, "#volume-rows", "working")
         handle.pwrite(bytes(4096), 0)
-        wait_until(lambda: cluster.run_json("volume", "show", "failing")["owner"], "it has an owner")
+        wait_until(lambda: cluster.run_json("volume", "show", "failing")["owner"], "it is owned")
         cluster.pause("gateway-1")
         browser.find_element("id", "unhealthy").click()
         wait_until(lambda: "I/O waits or fails" in (text := get_text(browser, "#volume-rows"))
@@ -130,7 +130,8 @@ def test_dashboard_follows_a_server_failure_and_its_copy(cluster):
 
         cluster.kill(server)
         wait_for_text(browser, "#safety", f"{server} has been unreachable")
-        wait_for_text(browser, "#problem-list", f"{server}: {cluster.directory}/data/{server}/store on")
+        wait_for_text(browser, "#problem-list",
+                      f"{server}: {cluster.directory}/data/{server}/store on")
         wait_for_text(browser, "#data", "1 volume with two reachable copies")
         wait_for_text(browser, "#recovery", "waiting for 1 unreachable server")
         assert get_text(browser, "#racks .server.critical") == server.removeprefix("storage-")

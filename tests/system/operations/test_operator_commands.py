@@ -5,6 +5,7 @@ import os
 import re
 import stat
 import time
+from unittest.mock import ANY
 
 import nbd
 import pytest
@@ -90,7 +91,8 @@ def test_key_file_is_private_and_never_overwritten_or_left_behind(cluster, work_
                         other_file)
     assert key_file.read_text() == key and not other_file.exists()
     assert cluster.run_json("credential", "list") == [
-        {"identity": "alice", "tenant": "acme", "state": "active"}]
+        {"identity": "alice", "tenant": "acme", "state": "active", "has_pre_shared_key": True,
+         "creation_time": ANY, "client_count": 0, "gateways": [], "volumes": []}]
     cluster.run("credential", "revoke", "alice")
     assert cluster.run_json("credential", "list") == []
 

@@ -2,6 +2,7 @@
 
 import json
 import re
+from pathlib import Path
 
 import pytest
 
@@ -30,15 +31,16 @@ def test_status_names_the_second_copy_the_failed_devices_and_the_binding_budget(
     cluster.kill(*(node["id"] for node in failed))
 
     problem = wait_for_problem(cluster, "server_unreachable", 2)
-    assert re.search(r"a second copy of 1 volume with one starts within (2\dm|30m).*, and the other "
-                     r"copies start in (9|10)h", problem["reason"]), problem["reason"]
+    assert re.search(r"a second copy of 1 volume with one starts within (2\dm|30m).*, and the "
+                     r"other copies start in (9|10)h", problem["reason"]), problem["reason"]
     assert "a second copy starts in" in cluster.run_json("volume", "explain", "disk")["reason"]
     servers = {server["id"]: server for server in cluster.run_json("server", "list")}
     for node in failed:
         device = f"{node['data_directory']}/store"
-        assert f"{node['id']}: {device} on {node['host']} in" in cluster.run("status").stdout
+        host = Path(node["config_file"]).parents[1].name
+        assert f"{node['id']}: {device} on {host} in" in cluster.run("status").stdout
         assert [servers[node["id"]][key] for key in ("host", "device", "version")] == [
-            node["host"], device, version]
+            host, device, version]
 
     cluster.run("recovery", "set", "recovery.server_bandwidth", "128K")
     cluster.run("recovery", "set", "recovery.single_copy_delay", "1s")

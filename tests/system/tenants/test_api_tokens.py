@@ -62,7 +62,8 @@ def list_operations(cluster):
 
 def get_field_names(operation):
     body = operation.get("requestBody", {"content": {"application/json": {"schema": {}}}})
-    return [*(entry["name"] for entry in operation.get("parameters", []) if entry["in"] != "header"),
+    parameters = operation.get("parameters", [])
+    return [*(entry["name"] for entry in parameters if entry["in"] != "header"),
             *body["content"]["application/json"]["schema"].get("properties", [])]
 
 
@@ -96,8 +97,8 @@ def send_fields(client, method, path, fields, **options):
 
 def read_configuration(cluster):
     """Returns all that the API can change."""
-    volume_keys = ["name", "id", "tenant", "size_bytes", "pending_size_bytes", "read_only", "labels",
-                   "deletion_protection", "iops_limit", "bandwidth_limit"]
+    volume_keys = ["name", "id", "tenant", "size_bytes", "pending_size_bytes", "read_only",
+                   "labels", "deletion_protection", "iops_limit", "bandwidth_limit"]
     return [[[volume[key] for key in volume_keys] for volume in cluster.run_json("volume", "list")],
             [server["mode"] for server in cluster.run_json("server", "list")],
             *(cluster.run_json(group, "list") for group in ("tenant", "credential", "token")),
@@ -118,7 +119,8 @@ def test_no_operation_lets_a_tenant_see_or_change_another_tenants_objects(cluste
 
     for operation_id, method, path, operation in operations:
         for real_fields, missing_fields in zip(
-                *(list_attempts(operation_id, path, operation, name) for name in ("rival", "ghost"))):
+                list_attempts(operation_id, path, operation, "rival"),
+                list_attempts(operation_id, path, operation, "ghost")):
             for options in ({}, follower) if method == "GET" else ({},):
                 real, missing = (send_fields(acme, method, path, fields, **options)
                                  for fields in (real_fields, missing_fields))

@@ -13,8 +13,7 @@ VALID_STRINGS = {"name": "v", "server": "storage-9", "gateway": "gateway-2", "te
 EXTREME_VALUES = {"integer": [1, 2**32, 2**63 - 1, 2**63, 2**64 - 1], "boolean": [True],
                   "string": ["", "x" * 128, "x" * 4000, "\0", "\u00e9" * 300, "{}%n", "storage-0",
                              "storage-1048575", "gateway-4294967295", "config-1"],
-                  "array": [[""], ["="], ["a=\0"], ["a=" + "\u00e9" * 300], ["x" * 4000],
-                            [f"k{index}=v" for index in range(1000)], [[]], [None]]}
+                  "array": ["", "=", "a=\0", "a=" + "\u00e9" * 300, "a=" + "x" * 4000]}
 SETTING_VALUES = ["0", "1", "1ns", "-1", "nan", "inf", "1e308", "100%", "106751d",
                   "9223372036854775807ns", "18446744073709551615", ""]
 

@@ -7,6 +7,8 @@ install(FILES completion/catena.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-c
         RENAME catena)
 install(DIRECTORY apparmor examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/catena
         USE_SOURCE_PERMISSIONS)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/cinder-driver/catena_cinder
+        DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
 

@@ -12,6 +12,7 @@
 #include "config/chains/rollback_policy.h"
 #include "config/common/volume_labels.h"
 #include "config/status/damage_report.h"
+#include "config/status/export_report.h"
 #include "config/status/guest_problems.h"
 #include "config/status/leader_survey.h"
 #include "config/status/node_versions.h"
@@ -224,6 +225,9 @@ admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto
     entry.set_server(format_node_id(NodeId{member.server()}));
     entry.set_state(member.is_full() ? "full" : "partial");
     entry.set_temporary(member.is_temporary());
+  }
+  for (const proto::NvmeExport& entry : spec.export_table().exports()) {
+    *info.add_nvme_exports() = describe_nvme_export(spec, entry);
   }
   for (const proto::RetainedReplica& retained : record.retained()) {
     info.add_retained(format_node_id(NodeId{retained.server()}));

@@ -11,6 +11,7 @@
 #include "config/api/metadata_restore.h"
 #include "config/api/revocation_delivery.h"
 #include "config/api/revocation_guard.h"
+#include "config/api/server_skip.h"
 #include "config/api/volume_renaming.h"
 #include "config/catalog/tokens.h"
 #include "config/status/admin_committed.h"
@@ -164,6 +165,8 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return remove_server(context_, request.remove_server());
     case admin::Request::kRemoveGateway:
       return remove_gateway(context_, request.remove_gateway());
+    case admin::Request::kSkipServers:
+      return skip_servers(context_, request.skip_servers());
     case admin::Request::kSetMaintenance:
       return set_maintenance(context_, request.set_maintenance());
     case admin::Request::kSetTenant:

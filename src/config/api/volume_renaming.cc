@@ -15,8 +15,8 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kCheckInterval = 50ms;
-constexpr Duration kReportTimeout = 3s;    // For the gateways, after an election or a disconnect.
-constexpr Duration kDeliveryTimeout = 2s;  // A rebuild takes the name from the members.
+constexpr Duration kReportTimeout = 3s;  // For the gateways, after an election or a disconnect.
+constexpr Duration kMemberTimeout = 2s;  // A rebuild takes the name from the members.
 
 Result<const VolumeState*> find_renamed_volume(const ZoneView& zone, VolumeId id,
                                                const admin::RenameVolumeRequest& request) {
@@ -88,7 +88,7 @@ Result<AdminOperation> start_volume_renaming(const AdminContext& context,
     if (current == nullptr || current->record.volume().is_deleted()) {
       return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
     }
-    if (!is_delivered(zone.chains, *current) && zone.get_time() - rename_time < kDeliveryTimeout) {
+    if (!is_delivered(zone.chains, *current) && zone.get_time() - rename_time < kMemberTimeout) {
       return std::nullopt;
     }
     admin::Response response;

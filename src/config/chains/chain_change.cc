@@ -73,6 +73,7 @@ bool bind_participants(ChainTable& chains, VolumeState& volume) {
       participant.is_disk_lost =
           is_disk_gone(server, find_member(volume.record.volume(), server.id)->disk_id());
       participant.is_removed = server.record.mode() == proto::ServerRecord::REMOVED;
+      participant.is_skipped = is_skipped(server);
     }
     if (std::exchange(participant.incarnation, incarnation) != incarnation && incarnation != 0) {
       volume.resend_time = kDistantPast;
@@ -233,7 +234,7 @@ void evict_link_end(ChainTable& chains, VolumeState& volume, const ServerState& 
       std::ranges::count(chains.health.list_unlinked_servers(joining.id), source.id) != 0) {
     chains.get_actions().evict_server(faulty.id, "it cannot reach its chain neighbors");
   }
-  if (faulty.is_held_down) {
+  if (is_held_down(faulty)) {
     avoid_server(chains, volume, faulty.id);
   }
 }

@@ -18,9 +18,7 @@ void fill_fields(google::protobuf::Message& message) {
   const auto& reflection = *message.GetReflection();
   for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
     const FieldDescriptor* field = message.GetDescriptor()->field(index);
-    if (field->is_repeated()) {
-      reflection.AddString(&message, field, "a=\"b\"");
-    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
+    if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
       reflection.SetUInt64(&message, field, std::numeric_limits<std::uint64_t>::max() - index);
     } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_BOOL) {
       reflection.SetBool(&message, field, true);

@@ -68,6 +68,8 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("salvage_volume", 422, name="d0", accept_loss=True)
     assert len(call("get_status", include_servers=True, history_seconds=9)["server_list"]) == 4
     assert call("list_tenants")["tenants"]
+    call("create_nvme_export", name="d1", host="node")
+    call("delete_nvme_export", name="d1", host="node")
     call("rename_volume", 409, name="d0", new_name="d1")
     call("create_token", name="monitor", all_tenants=True, read_only=True, sha256="0" * 64)
     assert len(call("list_tokens")["tokens"]) == 1

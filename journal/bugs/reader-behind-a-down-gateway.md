@@ -17,7 +17,10 @@ without `--force`.
 `min_client_number` is outdated and does not count. The leader refuses while such a gateway is down and has not reported since the leader learned
 of the reader. With readers on several gateways, any such gateway counts.
 
-**Cost.** The head sends one more status when a client opens a volume on another gateway, or after a writer. `config rebuild` lists a removed
-gateway again if it had a volume's newest reader. After a rebuild, a down gateway is known only if it has an owner or a newest reader.
+**Cost.** The head sends one more status when a client opens a volume on another gateway, or after a writer. A volume whose newest reader was on a removed gateway can need `--force`.
+An older reader on a gateway that has no record, as after a rebuild, is still missed.
+
+**A wrong first fix** considered only gateways with a committed record. The test failed under load, because its gateway was killed 0.7 s after the
+leader's start, before that commit.
 
 **Tests.** `test_new_leader_keeps_the_volume_of_a_reader_whose_gateway_is_down`, `OwnerTableTest.StatusNamesTheGatewaysOfReadersUntilAWriterOutdatesThem`.

@@ -21,17 +21,26 @@ bool is_owner_known(const ChainTable& chains, const VolumeState& volume) {
   return record.is_deleted() || std::ranges::any_of(record.members(), is_reachable);
 }
 
-// Returns the gateways whose last report had a client of `volume`, and those of `unreported` that
-// may have opened one since.
+// Returns the gateways whose last report had a client of `volume`, and those without a report from
+// `report_time` on that may have opened one since.
 std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const VolumeState& volume,
-                                              std::span<const NodeId> unreported) {
-  std::vector<NodeId> gateways =
-      chains.gateways.list_lost_gateways(volume.id, volume.outdating_time);
-  std::ranges::copy_if(unreported, std::back_inserter(gateways), [&](NodeId gateway) {
-    return (gateway == volume.reader_gateway || volume.has_other_reader_gateways) &&
-           !chains.gateways.has_reported_since(gateway, volume.reader_time) &&
-           std::ranges::count(gateways, gateway) == 0;
-  });
+                                              TimePoint report_time) {
+  const GatewayDirectory& directory = chains.gateways;
+  std::vector<NodeId> gateways = directory.list_lost_gateways(volume.id, volume.outdating_time);
+  const auto add_gateway = [&](NodeId gateway) {
+    if (!directory.has_reported_since(gateway, volume.reader_time) &&
+        std::ranges::count(gateways, gateway) == 0) {
+      gateways.push_back(gateway);
+    }
+  };
+  // A gateway serves clients before its record is committed.
+  if (volume.reader_gateway != NodeId::kNone &&
+      directory.is_unreported(volume.reader_gateway, report_time)) {
+    add_gateway(volume.reader_gateway);
+  }
+  if (volume.has_other_reader_gateways) {
+    std::ranges::for_each(directory.list_unreported_gateways(report_time), add_gateway);
+  }
   return gateways;
 }
 
@@ -88,11 +97,10 @@ std::vector<NodeId> list_attached_gateways(const ChainTable& chains, const Volum
 
 Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume) {
   const bool is_known = is_owner_known(chains, volume);
-  std::vector<NodeId> gateways =
-      chains.gateways.list_unreported_gateways(chains.get_time() - kMaxGatewayReportAge);
-  if (is_known) {
-    gateways = list_lost_client_gateways(chains, volume, gateways);
-  }
+  const TimePoint report_time = chains.get_time() - kMaxGatewayReportAge;
+  const std::vector<NodeId> gateways = is_known
+                                           ? list_lost_client_gateways(chains, volume, report_time)
+                                           : chains.gateways.list_unreported_gateways(report_time);
   if (gateways.empty() || volume.record.volume().is_deleted()) {
     return {};
   }

@@ -237,6 +237,11 @@ std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) c
   return list_gateways_behind([time](const Gateway& shard) { return shard.report_time < time; });
 }
 
+bool GatewayDirectory::is_unreported(NodeId gateway, TimePoint time) const {
+  return is_gateway_behind(gateway,
+                           [time](const Gateway& shard) { return shard.report_time < time; });
+}
+
 bool GatewayDirectory::has_reported_since(NodeId gateway, TimePoint time) const {
   std::uint32_t shard_count = 1;
   for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
@@ -259,17 +264,24 @@ std::vector<NodeId> GatewayDirectory::list_gateways_behind(
     absl::FunctionRef<bool(const Gateway&)> is_behind) const {
   std::vector<NodeId> unreported;
   for (const auto& [id, record] : state_.get_gateways()) {
-    std::uint32_t shard_count = 1;
-    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
-      const auto entry = gateways_.find(make_node_id(Role::kGateway, get_number(id), shard));
-      if (entry == gateways_.end() || is_behind(entry->second)) {
-        unreported.push_back(id);
-        break;
-      }
-      shard_count = entry->second.shard_count;
+    if (is_gateway_behind(id, is_behind)) {
+      unreported.push_back(id);
     }
   }
   return unreported;
+}
+
+bool GatewayDirectory::is_gateway_behind(NodeId gateway,
+                                         absl::FunctionRef<bool(const Gateway&)> is_behind) const {
+  std::uint32_t shard_count = 1;
+  for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+    const auto entry = gateways_.find(make_node_id(Role::kGateway, get_number(gateway), shard));
+    if (entry == gateways_.end() || is_behind(entry->second)) {
+      return true;
+    }
+    shard_count = entry->second.shard_count;
+  }
+  return false;
 }
 
 GatewayDirectory::Subscriber& GatewayDirectory::subscribe(NodeId gateway, VolumeId volume) {

@@ -58,6 +58,8 @@ class GatewayDirectory {
   [[nodiscard]] std::vector<NodeId> list_subscribed_shards(VolumeId volume) const;
   // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
   [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
+  // The same for any gateway, including one whose record is not committed.
+  [[nodiscard]] bool is_unreported(NodeId gateway, TimePoint time) const;
   // Returns whether every shard of `gateway` has reported at `time` or later, even if it is down
   // now.
   [[nodiscard]] bool has_reported_since(NodeId gateway, TimePoint time) const;
@@ -101,6 +103,8 @@ class GatewayDirectory {
   // Returns the gateways of the cluster with a shard that is not connected or `is_behind`.
   [[nodiscard]] std::vector<NodeId> list_gateways_behind(
       absl::FunctionRef<bool(const Gateway&)> is_behind) const;
+  [[nodiscard]] bool is_gateway_behind(NodeId gateway,
+                                       absl::FunctionRef<bool(const Gateway&)> is_behind) const;
   Subscriber& subscribe(NodeId gateway, VolumeId volume);
   void unsubscribe(NodeId gateway, VolumeId volume);
   void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request, Update& update);

@@ -65,9 +65,6 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
   for (const proto::ReplicaStatus& status : registration.replicas()) {
     stored_volumes_[status.volume_id()].insert(server);
     session_gateways_.insert(status.session_gateways().begin(), status.session_gateways().end());
-    if (status.reader_gateway() != 0) {
-      session_gateways_.insert(status.reader_gateway());
-    }
     highest_volume_id_ = std::max<VolumeId>(highest_volume_id_, status.volume_id());
     highest_term_ = std::max(highest_term_, status.prepared_epoch() / kEpochsPerTerm);
   }

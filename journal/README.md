@@ -10,6 +10,7 @@ The problem, each option with its numbers, and the choice.
 - [adaptive-polling](design/adaptive-polling.md): Blocking or polling
 - [admin-http](design/admin-http.md): HTTP for the admin API, metrics and etcd
 - [ambiguous-log-tail](design/ambiguous-log-tail.md): Two cases that one disk cannot decide
+- [api-tokens](design/api-tokens.md): Tokens for tenants and monitors
 - [attachments-remaining-faults](design/attachments-remaining-faults.md): Attachments without a record
 - [attachments](design/attachments.md): Attachments: who a client is
 - [backfill-congestion](design/backfill-congestion.md): Backfill on a congested network
@@ -29,6 +30,7 @@ The problem, each option with its numbers, and the choice.
 - [config-throughput](design/config-throughput.md): Chain changes per second
 - [configuration-files](design/configuration-files.md): Configuration files and credentials
 - [coverage-and-repair](design/coverage-and-repair.md): What a replica covers, and how a damaged block is repaired
+- [credential-rotation](design/credential-rotation.md): Rotating a credential beside running machines
 - [data-path-trade-offs](design/data-path-trade-offs.md): Trade-offs of the data path
 - [delegated-change](design/delegated-change.md): The head runs the changes of a working chain
 - [deployment-changes](design/deployment-changes.md): Changing a running deployment
@@ -57,6 +59,7 @@ The problem, each option with its numbers, and the choice.
 - [lone-write-cost](design/lone-write-cost.md): The cost of a lone write
 - [lost-blocks](design/lost-blocks.md): Damage on more than one server
 - [mass-faults](design/mass-faults.md): The leader's work in a mass fault
+- [metadata-backup](design/metadata-backup.md): Backup of the metadata
 - [node-authentication](design/node-authentication.md): Authentication between nodes
 - [nvme-target](design/nvme-target.md): The NVMe/TCP target
 - [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
@@ -83,6 +86,7 @@ The problem, each option with its numbers, and the choice.
 - [storm-latency](design/storm-latency.md): Write latency through a storm
 - [upgrade-test](design/upgrade-test.md): Testing the upgrade from f22f599
 - [using-store-layers](design/using-store-layers.md): What the code above the store must do to use its layers
+- [volume-rename](design/volume-rename.md): Renaming a volume
 
 ## Reports
 
@@ -112,6 +116,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [abandoned-backlog](bugs/abandoned-backlog.md): An abandoned write replaced an acknowledged one
 - [abandoned-replica-at-the-gap-limit](bugs/abandoned-replica-at-the-gap-limit.md): A replica of an abandoned change kept the only spare server out of its chain
 - [abandoned-work](bugs/abandoned-work.md): The faults of abandoned work
+- [added-server-in-every-chain](bugs/added-server-in-every-chain.md): An added server was in every new chain
 - [advice-for-unreadable-holder](bugs/advice-for-unreadable-holder.md): `volume explain` advised removing the last holder of a block
 - [anonymous-reader](bugs/anonymous-reader.md): A TLS reader made the next machine of its host start fenced
 - [anonymous-successor](bugs/anonymous-successor.md): After a gateway restart, an older anonymous client overwrote the later one
@@ -213,6 +218,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [indistinguishable-clients](bugs/indistinguishable-clients.md): Open: clients that the gateway cannot tell apart
 - [init-node-identity](bugs/init-node-identity.md): `catena init` renumbered servers, reused an id and assigned a port in use
 - [init-permuted-config-ids](bugs/init-permuted-config-ids.md): One `init` with wrong host names renumbered the config replicas
+- [init-removed-nodes](bugs/init-removed-nodes.md): `init` removed the nodes of a mistyped host
 - [interrupted-creation-and-tenant-deletion](bugs/interrupted-creation-and-tenant-deletion.md): Two API changes were not safe to repeat with their idempotency key
 - [interrupted-etcd-founding](bugs/interrupted-etcd-founding.md): etcd members that were killed during the founding never formed a cluster
 - [interrupted-open](bugs/interrupted-open.md): A chain change between two session records let an older client overwrite a newer one
@@ -240,6 +246,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [merged-rollbacks](bugs/merged-rollbacks.md): A ninth rollback that made a valid replica divergent
 - [message-sizes](bugs/message-sizes.md): Messages that outgrew their limit
 - [metadata-overflow](bugs/metadata-overflow.md): Writes and trims exhausted a store's metadata areas
+- [misleading-status](bugs/misleading-status.md): Status that misled an operator
 - [missed-revocations](bugs/missed-revocations.md): A revoked credential outlasted 1,024 later revocations
 - [missing-server-counted-as-blank](bugs/missing-server-counted-as-blank.md): After a rebuild, a server that was down counted as blank
 - [name-reuse-after-rebuild](bugs/name-reuse-after-rebuild.md): A client of a deleted volume reached the next one after a rebuild

@@ -56,3 +56,11 @@ The rule for abandoned writes stays in `Attachment`. NBD needs backlog barriers 
 - CMIC and NMIC must report sharing. Otherwise there is no multipath head, and a request fails after 5 retries.
 - A deallocation always carries 4,096 bytes, whatever its number of ranges.
 - It closes the I/O queues before it shuts the controller down, so the admin queue outlasts them by 10 s.
+
+## An I/O error in the kernel's log
+
+The guest test failed once, at load 115, with an error line in `dmesg`. The assertion did not print it. The gateway had logged no failed request, and every file had its checksum.
+
+The guess was a readahead, which Linux marks fail-fast and so does not resend. Pausing the gateway under a buffered read and then killing it gave
+`I/O error, dev nvme0c0n1, sector 0 op 0x0:(READ) flags 0x4080700` at once, and the reader still got the right data. No target can prevent that line. The test now provokes it in each run, and
+accepts only lines with that flag. That the first failure was this line is inferred, not seen.

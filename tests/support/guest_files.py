@@ -6,6 +6,7 @@ from pathlib import Path
 from cluster import run_program, wait_until
 from virtual_machine import GuestConsole, VirtualMachine
 
+READAHEAD_FLAG = 0x80000  # REQ_RAHEAD in Linux 6.1.
 # Overwrites 16 files in turn with new random data. Before each overwrite it reads the file from the
 # disk and compares it with the checksum that it kept in the guest's memory.
 WRITER_SCRIPT = """
@@ -38,6 +39,13 @@ def wait_for_writes(machine: GuestConsole, file_count: int = 4) -> None:
                f"the guest has written {expected} files")
 
 
+def is_cancelled_readahead(line: str) -> bool:
+    """Linux drops a readahead when it resets an NVMe controller, and reads the pages again once
+    they are needed. It logs that for the hidden device of the path."""
+    match = re.search(r"I/O error, dev nvme\d+c\d+n1, .* op 0x0:\(READ\) flags (\w+)", line)
+    return match is not None and int(match[1], 16) & READAHEAD_FLAG != 0
+
+
 def check_files(machine: GuestConsole, device: str = "/dev/vda") -> None:
     """Stops the writer, compares each file after a remount, and unmounts the file system."""
     machine.run("touch /tmp/stop; wait")
@@ -45,7 +53,9 @@ def check_files(machine: GuestConsole, device: str = "/dev/vda") -> None:
     machine.run(f"umount /mnt && mount -t ext4 {device} /mnt")
     assert machine.run("cat /tmp/*.md5 | md5sum -c").count(": OK") == 16
     machine.run("umount /mnt")
-    assert not re.findall(r".*(?:I/O error|EXT4-fs (?:error|warning)).*", machine.run("dmesg"))
+    kernel_log = machine.run("dmesg")
+    errors = re.findall(r".*(?:I/O error|EXT4-fs (?:error|warning)).*", kernel_log)
+    assert all(map(is_cancelled_readahead, errors)), kernel_log
 
 
 def check_image(nbd_uri: str, image: Path) -> None:

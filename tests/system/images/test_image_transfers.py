@@ -1,5 +1,6 @@
 """Imports of other programs' images, and copies during ordinary operations."""
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -96,6 +97,9 @@ def test_service_user_exports_before_gateway_is_restarted(start_cluster, gateway
     cluster.run_command("volume", "create", "v", "--size", "1M")
     cluster.stop("gateway-1")
     node = cluster.get_node("gateway-1")
+    # During an upgrade the cluster file is still that of the previous release.
+    cluster.cluster_file.write_text(
+        re.sub(r"(?m)^nvme_address = .*\n", "", cluster.cluster_file.read_text()))
     subprocess.run(["chown", "-R", "daemon:daemon", cluster.directory], check=True)
     for path in (cluster.directory, cluster.directory / "hosts"):
         path.chmod(0o751)

@@ -51,6 +51,10 @@ def start_host(work_directory):
         machine.process.wait()
 
 
+def count_reconnects(host):
+    return host.run("dmesg").count("reconnected")
+
+
 def check_device(host, export):
     assert host.run(f"cat {SYSFS_DIRECTORY}/uuid") == export["namespace_uuid"]
     assert host.run("cat /sys/class/nvme/nvme0/queue_count") == "3"
@@ -74,11 +78,21 @@ def check_deallocation(cluster, host):
 
 
 def check_growth(cluster, host):
-    reconnect_count = host.run("dmesg").count("reconnected")
+    reconnect_count = count_reconnects(host)
     cluster.run("volume", "resize", "v", "128M")
     host.run(f"until [ $(cat {SYSFS_DIRECTORY}/size) = 262144 ]; do sleep 0.1; done")
     host.run(f"dd if=/tmp/data of={DEVICE} bs=1M seek=125 oflag=direct status=none")
-    assert host.run("dmesg").count("reconnected") == reconnect_count
+    assert count_reconnects(host) == reconnect_count
+
+
+def interrupt_readahead(cluster, host):
+    """The kernel does not resend a readahead, but its reader must see no error."""
+    cluster.pause("gateway-1")
+    host.run(f"(dd if={DEVICE} bs=1M skip=125 status=none | cmp - /tmp/data) >/tmp/result 2>&1 &")
+    host.run("until awk '$1 > 0' /sys/block/nvme0c0n1/inflight | grep -q .; do sleep 0.1; done")
+    cluster.kill("gateway-1")
+    cluster.start("gateway-1")
+    assert host.run("wait; cat /tmp/result") == ""
 
 
 def stall_volume(cluster, host):
@@ -99,10 +113,11 @@ def run_faults(cluster, host):
     host.run(f"(until [ -e /tmp/stop ]; do {FIO_COMMAND} >/tmp/fio.out 2>&1 || cat /tmp/fio.out; "
              "echo >>/tmp/fio.runs; done) >/tmp/fio.errors &")
     host.run("until [ -e /mnt/verify.1.0 ]; do sleep 0.1; done")
+    reconnect_count = count_reconnects(host)
     cluster.kill("gateway-1")
     cluster.start("gateway-1")
     wait_for_writes(host)
-    assert "reconnected" in host.run("dmesg")
+    assert count_reconnects(host) > reconnect_count
     cluster.kill(cluster.get_chain("v")[0])
     wait_for_writes(host)
     stall_volume(cluster, host)
@@ -115,6 +130,7 @@ def hand_over_volume(cluster, source, target):
     check_files(source, DEVICE)
     assert source.run("cat /tmp/fio.errors") == ""
     assert int(source.run("wc -l </tmp/fio.runs")) > 0
+    assert cluster.get_metric("gateway-1", "gateway_errors_total") == 0
     checksums = source.run("cat /tmp/*.md5")
 
     target.run(f"blockdev --flushbufs {DEVICE} && mount -t ext4 {DEVICE} /mnt")
@@ -139,6 +155,7 @@ def test_linux_host_survives_faults_and_hands_its_volume_over(make_cluster, star
     check_device(source, export)
     check_deallocation(cluster, source)
     check_growth(cluster, source)
+    interrupt_readahead(cluster, source)
     run_faults(cluster, source)
     target = start_host(
         cluster.run_json("nvme", "create", "v", "target", "--gateway", "gateway-2", "--handover"))

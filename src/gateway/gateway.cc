@@ -5,7 +5,9 @@
 
 #include "base/block.h"
 #include "base/probe.h"
+#include "base/version.h"
 #include "gateway/clone_attachment.h"
+#include "gateway/credential_uses.h"
 #include "gateway/flatten_step.h"
 #include "gateway/parent_reader.h"
 #include "gateway/snapshot_attachment.h"
@@ -477,13 +479,16 @@ void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange&
 void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
   monitor_.get_peers().send_report();
   report.set_host(host_);
+  report.set_version(kVersion);
   report.set_certificate_expiry_time(certificate_expiry_time_);
   if (take_refused_identities_) {
     for (const std::string& identity : take_refused_identities_()) {
       report.add_refused_identities(identity);
     }
   }
+  CredentialUseCounter credential_uses(report);
   for (const VolumeId volume : list_volume_ids()) {
+    credential_uses.add_clients(volume, clients_.at(volume)->get_clients());
     clients_.at(volume)->collect_activity(interval, report);
   }
 }

@@ -17,7 +17,8 @@ pytestmark = pytest.mark.host_environment
 TENANT_OPERATIONS = {
     "list_tenants", "list_usage", "list_credentials", "list_top", "list_volumes", "show_volume",
     "get_write_position", "create_volume", "update_volume", "rename_volume", "delete_volume",
-    "attach_volume", "hand_over_volume", "add_credential", "revoke_credential"}
+    "attach_volume", "hand_over_volume", "add_credential", "revoke_credential", "list_snapshots",
+    "create_snapshot", "delete_snapshot", "revert_snapshot", "clone_volume", "flatten_volume"}
 OPERATOR_QUERIES = {"get_status", "get_settings", "list_servers", "list_tokens", "explain_volume"}
 
 
@@ -50,6 +51,7 @@ def cluster(make_cluster):
         cluster.run("tenant", "create", tenant, "--quota", "1G")
         cluster.create_volume(f"{tenant}-disk", "8M", "--tenant", tenant, "--label", f"a={tenant}")
         cluster.run("credential", "create", f"{tenant}-key", "--tenant", tenant)
+        cluster.run("snapshot", "create", f"{tenant}-disk@{tenant}-snapshot")
     cluster.create_volume("rival-disk", "8M", "--tenant", "rival", "--count", 2)
     return cluster
 
@@ -102,7 +104,8 @@ def read_configuration(cluster):
     return [[[volume[key] for key in volume_keys] for volume in cluster.run_json("volume", "list")],
             [server["mode"] for server in cluster.run_json("server", "list")],
             *(cluster.run_json(group, "list") for group in ("tenant", "credential", "token")),
-            cluster.run_json("recovery", "settings")]
+            cluster.run_json("recovery", "settings"),
+            [snapshot["id"] for snapshot in cluster.run_json("snapshot", "list", "rival-disk")]]
 
 
 def test_no_operation_lets_a_tenant_see_or_change_another_tenants_objects(cluster):
@@ -134,6 +137,18 @@ def test_no_operation_lets_a_tenant_see_or_change_another_tenants_objects(cluste
             if operation_id not in TENANT_OPERATIONS:
                 break
     assert read_configuration(cluster) == expected_configuration
+
+
+def test_tenant_clones_its_snapshot_only_for_itself(cluster):
+    acme = TokenClient(cluster, "acme-token", "--tenant", "acme")
+    acme.run("snapshot", "create", "acme-disk@new")
+    assert len(acme.run_json("snapshot", "list", "acme-disk")) == 2
+    assert "limited to tenant" in acme.run_failing("volume", "clone", "acme-disk@new", "acme.gift",
+                                                   "--tenant", "rival")
+    acme.run("volume", "clone", "acme-disk@new", "acme.copy")
+    cluster.run("volume", "clone", "rival-disk@rival-snapshot", "acme.image", "--tenant", "acme")
+    volumes = acme.run_json("volume", "list")
+    assert len(volumes) == 3 and "rival" not in json.dumps(volumes)
 
 
 def test_read_only_tokens_change_nothing_and_get_no_secret(cluster):

@@ -48,6 +48,7 @@ std::string describe_versions(const ClusterStatus& status) {
   std::vector<admin::NodeVersion> versions(status.versions().begin(), status.versions().end());
   std::ranges::stable_sort(versions, std::greater(), &admin::NodeVersion::nodes_size);
   std::vector<std::string> parts;
+  parts.reserve(versions.size());
   for (const admin::NodeVersion& entry : versions) {
     parts.push_back(fmt::format("{} on {}", entry.version().empty() ? "unknown" : entry.version(),
                                 parts.empty() || entry.nodes_size() > kMaxNodeCount

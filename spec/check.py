@@ -78,7 +78,24 @@ class LeaseBounds:
     max_restarts: int = 0
 
 
-AnyBounds = Bounds | FreshnessBounds | LeaseBounds | NameReuseBounds | OwnershipBounds
+@dataclasses.dataclass(frozen=True)
+class ExclusionBounds:
+    """The same for the model of an exclusion."""
+
+    model: ClassVar[str] = "exclusion.pml"
+    server_count: int = 3
+    initial_members: int = 0b11
+    max_epoch: int = 3
+    max_epoch_before_exclusion: int = 1
+    max_restarts: int = 0
+    has_old_disk: int = 0
+
+
+AnyBounds = (
+    Bounds | ExclusionBounds | FreshnessBounds | LeaseBounds | NameReuseBounds | OwnershipBounds
+)
+EXCLUDED_OLD_DISK_BOUNDS = ExclusionBounds(max_restarts=1, has_old_disk=1)
+LATE_EXCLUSION_BOUNDS = ExclusionBounds(server_count=4, max_epoch_before_exclusion=2)
 STANDBY_BOUNDS = Bounds(max_standby_changes=1)
 ROLLBACK_BOUNDS = Bounds(initial_members=0b11, max_disk_faults=1, max_rollbacks=1)
 SKIPPED_EPOCH_BOUNDS = Bounds(
@@ -99,6 +116,9 @@ SHORT_CHAIN_STAMP_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_fa
                                   has_stamps=1)
 
 FAST_BOUNDS: list[AnyBounds] = [
+    EXCLUDED_OLD_DISK_BOUNDS,
+    ExclusionBounds(max_epoch_before_exclusion=2),
+    ExclusionBounds(initial_members=0b111, max_epoch_before_exclusion=2),
     THREE_WRITER_BOUNDS,
     DELAY_BOUNDS,
     OPERATOR_BOUNDS,
@@ -121,6 +141,11 @@ FAST_BOUNDS: list[AnyBounds] = [
     Bounds(max_restarts=1, max_delegations=1),
 ]
 FULL_BOUNDS: list[AnyBounds] = [
+    LATE_EXCLUSION_BOUNDS,
+    ExclusionBounds(server_count=4, initial_members=0b111, max_epoch_before_exclusion=2),
+    ExclusionBounds(initial_members=0b111, max_epoch=4),
+    ExclusionBounds(initial_members=0b111, max_restarts=2, has_old_disk=1),
+    ExclusionBounds(max_restarts=2, has_old_disk=1),
     OwnershipBounds(client_count=2, max_timeouts=2, max_delays=2, max_restarts=1),
     OwnershipBounds(max_writes=2, max_delays=1, max_restarts=1),
     OwnershipBounds(max_index=8, max_writes=2, max_timeouts=0, max_handovers=2),
@@ -139,6 +164,18 @@ FULL_BOUNDS: list[AnyBounds] = [
     Bounds(initial_members=0b11, max_epoch=4, max_delegations=1),
 ]
 MISTAKES: dict[str, AnyBounds] = {
+    "NOTICE_PRECEDES_COMMIT": ExclusionBounds(),
+    "READMISSION_ENDS_EXCLUSION": ExclusionBounds(),
+    "OUTDATED_EPOCH_IS_ENDED": LATE_EXCLUSION_BOUNDS,
+    "RESTARTED_SURVIVOR_RUNS": EXCLUDED_OLD_DISK_BOUNDS,
+    "RUNNING_PROPOSAL_IS_IGNORED": LATE_EXCLUSION_BOUNDS,
+    "OMITTED_MEMBER_IS_WITNESS": ExclusionBounds(server_count=4),
+    "ACTIVATION_PRECEDES_RECORDING": ExclusionBounds(),
+    "CLOSED_SERVER_CONTINUES": ExclusionBounds(),
+    "CLOSURE_PRECEDES_ADOPTION": ExclusionBounds(),
+    "DECISION_IS_ADOPTED_AFTER_CLOSURE": ExclusionBounds(initial_members=0b111, max_epoch=4),
+    "RESTARTED_SERVER_CLOSES": EXCLUDED_OLD_DISK_BOUNDS,
+    "RESTARTED_SERVER_SUFFICES_ALONE": EXCLUDED_OLD_DISK_BOUNDS,
     "CACHED_NAME_IS_NOT_CONFIRMED": NameReuseBounds(),
     "NAME_IS_REUSED_WHILE_THE_CHAIN_WORKS": NameReuseBounds(),
     "READ_BEFORE_RECORD_IS_SAVED": NameReuseBounds(),

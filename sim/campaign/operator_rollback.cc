@@ -159,7 +159,12 @@ class OperatorRollback {
   void wait_until_dropped(NodeId server) {
     world_.run_for(cluster_.get_options().lease_duration);
     workload_.read_volumes();
-    require(std::ranges::count(list_members(), server) == 0, "liveness: {} was not dropped",
+    const auto is_dropped = [&] { return std::ranges::count(list_members(), server) == 0; };
+    // The successor of an exclusion serves first, and is committed before that is closed.
+    const auto is_committed = [&] {
+      return is_dropped() || cluster_.get_metadata().get_exclusion().epoch() == 0;
+    };
+    require(world_.run_until(is_committed, 5s) && is_dropped(), "liveness: {} was not dropped",
             server);
   }
 

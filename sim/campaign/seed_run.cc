@@ -68,6 +68,8 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   }
   options.limits.max_request_bytes =
       random.draw_choice({RequestMemory::kMinBoundBytes, options.limits.max_request_bytes});
+  options.min_excluded_replica_count =
+      random.draw_choice({1UL, 1UL, options.min_excluded_replica_count});
   return seed_options.checks_reserve ? draw_reserve_options(random, options) : options;
 }
 

@@ -123,6 +123,14 @@ void InvariantMonitor::record_change_request(NodeId head, const proto::ChangeReq
     }
   }
   VolumeState& volume = volumes_[request.volume_id()];
+  if (request.decision().is_exclusion() && request.has_activation() &&
+      !volume.has_discarded_history && !volume.is_deleted) {
+    require(volume.activations.rbegin()->first == request.base_epoch() ||
+                volume.activations.contains(request.epoch()),
+            "I1: {} activates volume={} epoch={} from base_epoch={}, expected base_epoch={}", head,
+            request.volume_id(), request.epoch(), request.base_epoch(),
+            volume.activations.rbegin()->first);
+  }
   if (request.has_activation() &&
       volume.activations.rbegin()->first == request.decision().previous_epoch()) {
     const ServerSet members = get_member_bits(request.activation());

@@ -200,6 +200,7 @@ void Cluster::start_config_replica(Node& node) {
                         .settings = make_settings(options_),
                         .lease_duration = options_.lease_duration,
                         .limits = options_.limits,
+                        .min_excluded_replica_count = options_.min_excluded_replica_count,
                         .max_format = max_config_format_};
   options.get_unix_time = [this] { return has_wall_clock ? to_seconds(world_.get_time()) : 0; };
   std::erase(options.peers, node.id);

@@ -42,6 +42,7 @@ struct ClusterOptions {
   std::uint64_t server_bandwidth = 16 * kMiB;
   Duration replace_delay = 10min;
   ReplicaLimits limits;
+  std::uint64_t min_excluded_replica_count = std::numeric_limits<std::uint64_t>::max();
   // With k2 the format gate stays closed until Cluster::upgrade_config_replicas.
   Format initial_format = kMaxFormat;
   bool is_tracing = false;

@@ -9,6 +9,7 @@
 #include "wire/chain.pb.h"
 #include "wire/chain_messages.h"
 #include "wire/client_messages.h"
+#include "wire/exclusion.h"
 #include "wire/gateway.pb.h"
 
 namespace catena::sim {
@@ -123,6 +124,12 @@ std::string describe_body(const Message& message) {
       return describe_header("LeaseRevocation", get_header<LeaseRevocation>(message));
     case MessageType::kLeaseRevocationReply:
       return describe_header("LeaseRevocationReply", get_header<LeaseRevocation>(message));
+    case MessageType::kExclusionNotice:
+      return describe_protobuf<proto::ExclusionNotice>(body);
+    case MessageType::kExclusionRequest:
+      return describe_header("ExclusionRequest", get_header<ExclusionRequest>(message));
+    case MessageType::kExclusionRefusal:
+      return describe_header("ExclusionRefusal", get_header<ExclusionRequest>(message));
     case MessageType::kCommitQuery:
       return describe_header("CommitQuery", get_header<CommitQuery>(message));
     case MessageType::kCommitQueryReply:

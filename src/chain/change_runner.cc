@@ -24,11 +24,11 @@ ChangeRunner::ChangeRunner(ChainContext& context, const ReplicaLog& log,
                            proto::DelegatedChange change, NodeId writer, LocalHandler local_handler)
     : context_(context),
       log_(log),
-      writer_(writer),
       local_handler_(std::move(local_handler)),
       record_(log.get_activation()),
       coordinator_(record_, change.epoch()),
       timer_(context.loop) {
+  add_gateway(writer);
   record_.mutable_retained()->Swap(change.mutable_retained());
   const auto participants = std::span(change.participants().data(), change.participants_size());
   for (const auto* participant : participants.first(change.member_count())) {
@@ -46,6 +46,24 @@ ChangeRunner::ChangeRunner(ChainContext& context, const ReplicaLog& log,
 void ChangeRunner::start_standby() {
   is_standby_ = true;
   start_timer();
+}
+
+void ChangeRunner::start_exclusion() {
+  is_exclusion_ = true;
+  start_step(Request::SEAL);
+}
+
+void ChangeRunner::add_gateway(NodeId gateway) {
+  if (gateway != NodeId::kNone) {
+    gateways_.insert(gateway);
+  }
+}
+
+void ChangeRunner::handle_lease_revocation_reply(const LeaseRevocation& revocation) {
+  erase_revoked_leases(coordinator_.get_participants(), revocation);
+  if (is_exclusion_ && !is_finished() && step_ == Request::PREPARE && awaited_servers_.empty()) {
+    finish_step();
+  }
 }
 
 void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) {
@@ -67,6 +85,9 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
     if (awaited_servers_.empty()) {
       finish_step();
     }
+  } else if (is_exclusion_) {
+    count_probe("chain.exclusion_change_refused");
+    timer_.cancel();
   } else if (!participant.was_member && !is_standby_) {
     handle_join_failure(sender, reply.result() == proto::ChangeReply::OUT_OF_SPACE);
   } else if (reply.result() == proto::ChangeReply::SUPERSEDED) {
@@ -92,7 +113,7 @@ void ChangeRunner::forward_activation(const proto::Volume& activation) {
 }
 
 void ChangeRunner::reject_joining_servers() {
-  if (is_finished() || is_standby_ || step_ > Request::PREPARE) {
+  if (is_finished() || is_standby_ || is_exclusion_ || step_ > Request::PREPARE) {
     return;
   }
   if (step_ == Request::PROBE) {
@@ -111,6 +132,9 @@ void ChangeRunner::reject_joining_servers() {
 }
 
 bool ChangeRunner::takes_part(const Participant& participant) const {
+  if (is_exclusion_) {
+    return coordinator_.is_member(participant);
+  }
   return step_ <= Request::SEAL ||
          coordinator_.is_member(participant) != (step_ == Request::RECORD);
 }
@@ -121,6 +145,7 @@ proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) 
   request.set_epoch(get_epoch());
   request.set_step(step_);
   request.set_incarnation(participant.incarnation);
+  request.set_base_epoch(is_exclusion_ ? get_previous_epoch() : Epoch{0});
   if (step_ == Request::PROBE && !participant.was_member) {
     for (const Participant& peer : coordinator_.get_members()) {
       if (&peer != &participant) {
@@ -132,7 +157,7 @@ proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) 
   } else if (step_ == Request::PREPARE) {
     *request.mutable_prepare() = coordinator_.make_prepare();
   } else if (step_ >= Request::RECORD && !is_forwarding_) {
-    *request.mutable_decision() = coordinator_.make_decision();
+    *request.mutable_decision() = make_decision();
   }
   if (step_ == Request::ACTIVATE) {
     *request.mutable_activation() = activation_;
@@ -148,6 +173,35 @@ bool ChangeRunner::can_replace_leader() const {
            const Epoch epoch = other.report.value().first_prepared_epoch();
            return !other.was_member || (epoch != 0 && epoch <= get_previous_epoch());
          });
+}
+
+bool ChangeRunner::has_full_member() const {
+  return std::ranges::any_of(coordinator_.get_members(), [](const Participant& member) {
+    return member.was_member && member.report.value().status().gaps().empty();
+  });
+}
+
+proto::ChainDecision ChangeRunner::make_decision() const {
+  proto::ChainDecision decision = coordinator_.make_decision();
+  decision.set_is_exclusion(is_exclusion_);
+  return decision;
+}
+
+void ChangeRunner::revoke_leases() {
+  for (const auto& [gateway, revocation] : coordinator_.list_lease_revocations()) {
+    context_.transport.send(gateway, Lane::kData, MessageType::kLeaseRevocation,
+                            get_object_bytes(revocation));
+  }
+}
+
+bool ChangeRunner::wait_for_leases() {
+  const TimePoint now = context_.loop.get_time();
+  const TimePoint expiry = get_lease_expiry(coordinator_.get_participants(), get_previous_epoch());
+  if (now < expiry) {
+    count_probe("chain.exclusion_lease_wait");
+    timer_.start(expiry - now, [this] { finish_step(); });
+  }
+  return now < expiry;
 }
 
 void ChangeRunner::start_timer() {
@@ -173,25 +227,37 @@ void ChangeRunner::start_step(Step step) {
 
 void ChangeRunner::finish_step() {
   if (step_ == Request::ACTIVATE) {
-    count_probe(is_standby_ ? "chain.standby_change_finished" : "chain.delegated_change_finished");
+    if (is_exclusion_) {
+      count_probe("chain.exclusion_change_finished");
+    } else {
+      count_probe(is_standby_ ? "chain.standby_change_finished"
+                              : "chain.delegated_change_finished");
+    }
     timer_.cancel();
     return;
   }
-  if (step_ == Request::SEAL && is_standby_ && !can_replace_leader()) {
+  if (step_ == Request::SEAL &&
+      ((is_standby_ && !can_replace_leader()) || (is_exclusion_ && !has_full_member()))) {
     timer_.cancel();
+    return;
+  }
+  if (step_ == Request::PREPARE && is_exclusion_ && wait_for_leases()) {
     return;
   }
   if (step_ == Request::SEAL) {
     CATENA_CHECK(coordinator_.reconcile(), "the head of volume={} is no witness",
                  log_.get_volume());
+    if (is_exclusion_) {
+      revoke_leases();
+    }
   } else if (step_ == Request::RECORD) {
     activation_ = log_.get_activation();
     if (activation_.epoch() != get_epoch()) {
       *activation_.mutable_retained() = record_.retained();
       apply_decision(activation_, coordinator_.make_decision());
     }
-    if (writer_ != NodeId::kNone) {
-      send_protobuf(context_.transport, writer_, Lane::kData, MessageType::kChainUpdate,
+    for (const NodeId gateway : gateways_) {
+      send_protobuf(context_.transport, gateway, Lane::kData, MessageType::kChainUpdate,
                     activation_);
     }
   }
@@ -225,7 +291,8 @@ void ChangeRunner::handle_timeout() {
   const bool awaits_old_member = std::ranges::any_of(awaited_servers_, [this](NodeId server) {
     return coordinator_.find_participant(server)->was_member;
   });
-  if (++timeout_count_ >= kMaxTimeoutCount && step_ <= Request::PREPARE && !awaits_old_member) {
+  if (++timeout_count_ >= kMaxTimeoutCount && step_ <= Request::PREPARE && !awaits_old_member &&
+      !is_exclusion_) {
     handle_join_failure(*awaited_servers_.begin(), false);
   } else if (timeout_count_ >= kMaxTimeoutCount && step_ == Request::PROBE) {
     timer_.cancel();

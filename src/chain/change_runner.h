@@ -21,6 +21,10 @@ namespace catena {
 // and other members may decide the same epoch, so it never reverts, and gives up unless it reaches
 // the same members and last index. Both kinds start only on a member that serves the previous epoch
 // and both seal every member, so the members decide at most one successor of an epoch.
+//
+// The first survivor of an exclusion runs the steps without the excluded members, whose leases it
+// has revoked. Every new member stores the decision before any is activated. It gives up at the
+// first refusal, and the leader takes over when the exclusion is closed.
 class ChangeRunner {
  public:
   using LocalHandler = std::function<void(const proto::ChangeRequest&)>;
@@ -35,6 +39,10 @@ class ChangeRunner {
 
   void start() { start_step(proto::ChangeRequest::PROBE); }
   void start_standby();
+  void start_exclusion();
+  // Adds a gateway that is told the new chain.
+  void add_gateway(NodeId gateway);
+  void handle_lease_revocation_reply(const LeaseRevocation& revocation);
   void handle_reply(NodeId sender, const proto::ChangeReply& reply);
   // Turns a standby runner into one that only passes the leader's `activation` to the joining
   // servers, which have no runner of their own.
@@ -45,6 +53,7 @@ class ChangeRunner {
   [[nodiscard]] Epoch get_epoch() const { return coordinator_.get_epoch(); }
   [[nodiscard]] Epoch get_previous_epoch() const { return record_.epoch(); }
   [[nodiscard]] bool is_standby() const { return is_standby_; }
+  [[nodiscard]] bool is_exclusion() const { return is_exclusion_; }
   [[nodiscard]] bool is_finished() const { return !timer_.is_running(); }
 
  private:
@@ -53,6 +62,11 @@ class ChangeRunner {
   [[nodiscard]] bool takes_part(const Participant& participant) const;
   [[nodiscard]] proto::ChangeRequest make_request(const Participant& participant) const;
   [[nodiscard]] bool can_replace_leader() const;
+  [[nodiscard]] bool has_full_member() const;
+  [[nodiscard]] proto::ChainDecision make_decision() const;
+  void revoke_leases();
+  // Returns true, and finishes the step later, while an excluded member may answer a read.
+  bool wait_for_leases();
   void start_timer();
   void start_step(Step step);
   void finish_step();
@@ -62,12 +76,13 @@ class ChangeRunner {
 
   ChainContext& context_;
   const ReplicaLog& log_;
-  NodeId writer_;
+  std::set<NodeId> gateways_;
   LocalHandler local_handler_;
   proto::Volume record_;  // Of the previous epoch.
   ChangeCoordinator coordinator_;
 
   bool is_standby_ = false;
+  bool is_exclusion_ = false;
   bool is_forwarding_ = false;
   Step step_ = proto::ChangeRequest::PROBE;
   std::set<NodeId> awaited_servers_;

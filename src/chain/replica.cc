@@ -242,6 +242,32 @@ void Replica::handle_delegated_change(const proto::DelegatedChange& change) {
   }
 }
 
+void Replica::start_exclusion_change(const proto::DelegatedChange& change, NodeId gateway) {
+  change_runner_ = make_change_runner(change);
+  change_runner_->add_gateway(gateway);
+  change_runner_->start_exclusion();
+}
+
+bool Replica::join_exclusion_change(NodeId gateway) {
+  if (!change_runner_ || !change_runner_->is_exclusion() || change_runner_->is_finished()) {
+    return false;
+  }
+  change_runner_->add_gateway(gateway);
+  return true;
+}
+
+void Replica::stop_exclusion_change() {
+  if (change_runner_ && change_runner_->is_exclusion()) {
+    change_runner_.reset();
+  }
+}
+
+void Replica::handle_lease_revocation_reply(const LeaseRevocation& revocation) {
+  if (change_runner_) {
+    change_runner_->handle_lease_revocation_reply(revocation);
+  }
+}
+
 std::unique_ptr<ChangeRunner> Replica::make_change_runner(const proto::DelegatedChange& change) {
   return std::make_unique<ChangeRunner>(context_, *log_, change, member_->get_last_writer(),
                                         [this](const proto::ChangeRequest& request) {
@@ -253,6 +279,8 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
   ++context_.change_step_count;
   auto send_reply = [this, sender, epoch = request.epoch(), step = request.step()](
                         const Status& status) { send_change_reply(sender, epoch, step, status); };
+  // Of an exclusion's steps, the leader needs only the activation, or the status at the closure.
+  const bool is_reported = request.base_epoch() == 0;
   switch (request.step()) {
     case proto::ChangeRequest::PROBE:
       answer_probe(sender, request, kMaxConnectionPollCount);
@@ -261,15 +289,19 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
       apply_seal(request.seal());
       break;
     case proto::ChangeRequest::PREPARE:
-      apply_prepare(request.prepare(), [this, send_reply](const Status& status) {
-        context_.host.report_status(volume_);
+      apply_prepare(request.prepare(), [=, this](const Status& status) {
+        if (is_reported) {
+          context_.host.report_status(volume_);
+        }
         send_reply(status);
       });
       return;
     case proto::ChangeRequest::RECORD:
       if (log_ && request.epoch() == sealed_epoch_) {
         log_->set_decision(request.decision());
-        context_.host.report_status(volume_);
+        if (is_reported) {
+          context_.host.report_status(volume_);
+        }
       }
       break;
     case proto::ChangeRequest::ACTIVATE:

@@ -32,7 +32,14 @@ class Replica {
   void handle_delete_order(const proto::DeleteOrder& order);
   void handle_grant(const proto::Grant& grant);  // Of which this server is the destination.
 
-  // The caller has checked the request's incarnation.
+  // The change of an exclusion, which tells `gateway` the successor. Starting it requires a member
+  // that serves the previous epoch. Joining it returns false unless it runs.
+  void start_exclusion_change(const proto::DelegatedChange& change, NodeId gateway);
+  bool join_exclusion_change(NodeId gateway);
+  void stop_exclusion_change();
+  void handle_lease_revocation_reply(const LeaseRevocation& revocation);
+
+  // The caller has checked the request's incarnation, or its exclusion.
   void handle_change_request(NodeId sender, const proto::ChangeRequest& request);
   void handle_change_reply(NodeId sender, const proto::ChangeReply& reply);
   void handle_log_request(NodeId sender, const LogRequest& request);
@@ -61,6 +68,7 @@ class Replica {
     return member_ && member_->get_position().epoch == epoch ? member_.get() : nullptr;
   }
   [[nodiscard]] bool is_active() const { return member_ != nullptr; }
+  [[nodiscard]] Epoch get_sealed_epoch() const { return sealed_epoch_; }
   // Returns null if nothing is stored.
   [[nodiscard]] const ReplicaLog* find_log() const { return log_ ? &*log_ : nullptr; }
   // The caller sends the status to the config leader.

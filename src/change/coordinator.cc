@@ -1,6 +1,8 @@
 #include "change/coordinator.h"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 #include "base/check.h"
 #include "wire/rollback.h"
@@ -128,6 +130,19 @@ proto::Rollback& ChangeCoordinator::set_rollback(LogIndex last_valid_index) {
   rollback.set_previous_epoch(record_->epoch());
   rollback.set_last_index(last_valid_index);
   return rollback;
+}
+
+std::vector<std::pair<NodeId, LeaseRevocation>> ChangeCoordinator::list_lease_revocations() const {
+  std::set<std::tuple<NodeId, std::uint64_t, Epoch>> clients;
+  for (const proto::LeaseExpiry& lease : list_unsealed_leases(participants_, record_->epoch())) {
+    clients.emplace(NodeId{lease.gateway()}, lease.client_id(), lease.epoch());
+  }
+  std::vector<std::pair<NodeId, LeaseRevocation>> revocations;
+  revocations.reserve(clients.size());
+  for (const auto& [gateway, client_id, epoch] : clients) {
+    revocations.emplace_back(gateway, LeaseRevocation{record_->spec().id(), epoch, client_id});
+  }
+  return revocations;
 }
 
 proto::Prepare ChangeCoordinator::make_prepare() const {

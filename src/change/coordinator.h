@@ -62,6 +62,9 @@ class ChangeCoordinator {
   [[nodiscard]] const std::optional<Reconciliation>& get_log() const { return log_; }
   [[nodiscard]] const std::optional<proto::Rollback>& get_rollback() const { return rollback_; }
 
+  // Returns, with their gateways, one for each client that an unsealed member may still answer.
+  [[nodiscard]] std::vector<std::pair<NodeId, LeaseRevocation>> list_lease_revocations() const;
+
   [[nodiscard]] proto::Prepare make_prepare() const;
   static void handle_prepared(Participant& participant, bool is_full);
 

@@ -57,6 +57,9 @@ class LeaderComponents final : Catalog::Listener,
   void handle_server_change(const ServerState& server) override {
     chains.handle_server_change(server);
   }
+  void handle_outage(std::span<const NodeId> servers, bool is_confirmed) override {
+    chains.handle_outage(servers, is_confirmed);
+  }
 
   void set_server_mode(NodeId server, proto::ServerRecord::Mode mode,
                        std::string_view drain_reason) override {

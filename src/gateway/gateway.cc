@@ -210,9 +210,11 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
     monitor_.get_peers().handle_message(sender, type, body);
     handle_storage_message(sender, type, std::move(body));
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kLeaseRevocation) {
-    const auto revocation = body.take_value<LeaseRevocation>();
-    if (VolumeClient* client = revocation ? find_client(revocation->volume) : nullptr) {
-      client->handle_lease_revocation(sender, *revocation);
+    handle_lease_revocation(sender, std::move(body));
+  } else if (get_role(sender) == Role::kConfig && type == MessageType::kExclusionNotice) {
+    if (auto notice = parse_protobuf<proto::ExclusionNotice>(body)) {
+      context_.exclusion.handle_notice(*std::move(notice));
+      check_progress();
     }
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kCommitQuery) {
     if (auto query = body.take_value<CommitQuery>()) {
@@ -273,6 +275,20 @@ void Gateway::handle_storage_message(NodeId sender, MessageType type, Buffer bod
       count_probe("gateway.chain_update_from_server");
       handle_volume(*record);
     }
+  } else if (type == MessageType::kLeaseRevocation) {
+    handle_lease_revocation(sender, std::move(body));
+  } else if (type == MessageType::kExclusionRefusal) {
+    const auto request = body.take_value<ExclusionRequest>();
+    if (VolumeClient* client = request ? find_client(request->volume) : nullptr) {
+      client->handle_exclusion_refusal();
+    }
+  }
+}
+
+void Gateway::handle_lease_revocation(NodeId sender, Buffer body) {
+  const auto revocation = body.take_value<LeaseRevocation>();
+  if (VolumeClient* client = revocation ? find_client(revocation->volume) : nullptr) {
+    client->handle_lease_revocation(sender, *revocation);
   }
 }
 

@@ -66,6 +66,7 @@ class Gateway final : public VolumeDirectory,
  private:
   void handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) override;
   void handle_storage_message(NodeId sender, MessageType type, Buffer body);
+  void handle_lease_revocation(NodeId sender, Buffer body);
   void handle_connection_closed(NodeId peer, Lane lane) override;
   void handle_zone_format(Format format) override;
   void handle_volume(const proto::Volume& record) override;

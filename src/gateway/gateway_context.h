@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "gateway/backlog_pacer.h"
 #include "gateway/client_store.h"
+#include "gateway/exclusion_client.h"
 #include "gateway/server_monitor.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
@@ -32,6 +33,7 @@ struct GatewayContext {
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
   BacklogPacer backlog_pacer{loop};
+  ExclusionClient exclusion{loop, transport, monitor};
   GatewayStatistics statistics;
   absl::flat_hash_set<VolumeClient*> volumes;
   Format zone_format = client_store.load_zone_format();

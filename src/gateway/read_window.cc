@@ -84,11 +84,11 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
   }
 }
 
-void ReadWindow::handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {
+void ReadWindow::handle_lease_revocation(NodeId sender, const LeaseRevocation& revocation) {
   if (revocation.client_id == client_id_) {
     revoked_epoch_ = std::max(revoked_epoch_, revocation.epoch);
-    context_.transport.send(leader, Lane::kBulk, MessageType::kLeaseRevocationReply,
-                            get_object_bytes(revocation));
+    context_.transport.send(sender, get_role(sender) == Role::kConfig ? Lane::kBulk : Lane::kData,
+                            MessageType::kLeaseRevocationReply, get_object_bytes(revocation));
   }
 }
 

@@ -15,7 +15,7 @@ class ReadWindow final : public RequestWindow {
     add_entry(next_request_id_++, std::move(fragment), now);
   }
   void handle_reply(NodeId sender, const ReadReply& reply, Buffer payload);
-  void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation);
+  void handle_lease_revocation(NodeId sender, const LeaseRevocation& revocation);
 
  private:
   std::optional<Route> get_route(const Entry& entry, int route_index) override;

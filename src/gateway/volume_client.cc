@@ -376,7 +376,7 @@ void VolumeClient::dispatch_requests() {
     busy_callback_();
   }
   // Also for a read, which needs a lease from every member.
-  if (was_idle && is_stall_predicted()) {
+  if (was_idle && !try_request_successor(0ns) && is_stall_predicted()) {
     send_stall_report(context_.loop.get_time(), 0ns);
   }
 }
@@ -669,6 +669,9 @@ void VolumeClient::report_stall(TimePoint now) {
   const Duration age = now - start_time;
   stall_age_ = age;
   set_stalled(age >= kStallThreshold || is_interrupted);
+  if (has_unanswered_message() && try_request_successor(age)) {
+    return;
+  }
   if (start_time > probe_time_ && context_.monitor.is_overdue(age)) {
     probe_time_ = now;
     context_.monitor.probe_chain(record_);
@@ -698,6 +701,19 @@ bool VolumeClient::is_stall_predicted() {
     count_probe("gateway.stall_predicted");
   }
   return is_predicted;
+}
+
+bool VolumeClient::try_request_successor(Duration age) {
+  if (!context_.exclusion.try_request_change(record_, age, requested_exclusion_epoch_)) {
+    return false;
+  }
+  next_report_time_ = context_.loop.get_time() + kStallReportInterval;
+  return true;
+}
+
+void VolumeClient::handle_exclusion_refusal() {
+  next_report_time_ = context_.loop.get_time();
+  report_stall(next_report_time_);
 }
 
 void VolumeClient::send_stall_report(TimePoint now, Duration age) {

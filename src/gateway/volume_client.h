@@ -49,9 +49,10 @@ class VolumeClient final : private ClientSession::Handler {
   void connect_to_members();
   // Sends the control requests, and as many fragments as the windows and the rate limits allow.
   void dispatch_requests() override;
-  void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {
-    read_window_.handle_lease_revocation(leader, revocation);
+  void handle_lease_revocation(NodeId sender, const LeaseRevocation& revocation) {
+    read_window_.handle_lease_revocation(sender, revocation);
   }
+  void handle_exclusion_refusal();
   void handle_connection_closed(NodeId server);
   // Handles timeouts and reports a stall. Returns false once no message is unanswered.
   bool check_progress(TimePoint now);
@@ -119,6 +120,7 @@ class VolumeClient final : private ClientSession::Handler {
   void report_stall(TimePoint now);
   [[nodiscard]] bool has_slow_member() const;
   bool is_stall_predicted();
+  bool try_request_successor(Duration age);
   void send_stall_report(TimePoint now, Duration age);
   void set_stalled(bool is_stalled);
 
@@ -157,6 +159,7 @@ class VolumeClient final : private ClientSession::Handler {
   bool is_stalled_ = false;
   Duration stall_age_{};
   TimePoint next_report_time_;
+  Epoch requested_exclusion_epoch_ = 0;
   TimePoint probe_time_ = TimePoint::min();  // Requests that started earlier need no probes.
   bool has_reported_slow_member_ = false;
   bool has_reported_long_stall_ = false;  // In this epoch; long enough for the leader to act.

@@ -32,6 +32,10 @@ class DiskStamper {
   [[nodiscard]] const proto::DiskStamp* find_echo() const {
     return has_stamped_ ? &stamp_ : nullptr;
   }
+  // Returns whether no offer so far has found the disk stale, nor one of this process unknown.
+  [[nodiscard]] bool has_stayed_fresh() const {
+    return verdict_ == proto::FRESH && stamp_.replaced_begin() == 0;
+  }
 
  private:
   void start_stamp(const proto::StampOffer& offer);

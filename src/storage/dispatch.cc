@@ -175,6 +175,18 @@ void dispatch_change_reply(ReplicaTable& table, NodeId sender, const Buffer& bod
   }
 }
 
+void dispatch_exclusion_message(ReplicaTable& table, NodeId gateway, MessageType type,
+                                Buffer body) {
+  if (type == MessageType::kExclusionRequest) {
+    if (const auto request = body.take_value<ExclusionRequest>()) {
+      table.get_exclusion().handle_gateway_request(gateway, *request);
+    }
+  } else if (type == MessageType::kLeaseRevocationReply) {
+    dispatch_to_replica<LeaseRevocation>(table, body,
+                                         std::mem_fn(&Replica::handle_lease_revocation_reply));
+  }
+}
+
 void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type, Buffer body) {
   switch (type) {
     case MessageType::kAppend:
@@ -270,7 +282,9 @@ void dispatch_message(ReplicaTable& table, NodeId sender, Lane lane, MessageType
     answer_probe(table, sender, body);
   } else if (type == MessageType::kProbeRequest) {
     probe_members(table, sender, std::move(body));
-  } else if (role == Role::kStorage) {
+  } else if (role == Role::kGateway) {
+    dispatch_exclusion_message(table, sender, type, std::move(body));
+  } else {
     dispatch_peer_message(table, sender, type, std::move(body));
   }
 }

@@ -131,7 +131,7 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
                              !commands.delete_orders().empty() ||
                              !commands.partly_deleted_volume_ids().empty() ||
-                             !commands.delegated_changes().empty();
+                             !commands.delegated_changes().empty() || commands.has_exclusion();
   if (commands.has_stamp_offer()) {
     handle_stamp_offer(commands.term(), commands.stamp_offer());
   }
@@ -157,6 +157,12 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
   }
   for (const proto::DelegatedChange& change : commands.delegated_changes()) {
     get_or_add_replica(change.volume_id()).handle_delegated_change(change);
+  }
+  if (commands.has_exclusion()) {
+    exclusion_.handle_notice(commands.term(), commands.exclusion());
+  }
+  if (commands.closed_exclusion_epoch() != 0) {
+    exclusion_.close_exclusion(commands.closed_exclusion_epoch(), stamper_->has_stayed_fresh());
   }
   for (const proto::Grant& grant : commands.grants()) {
     handle_grant(grant);
@@ -225,10 +231,16 @@ void ReplicaTable::store_stamp(const proto::DiskStamp& stamp, Callback on_durabl
 }
 
 void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
-  if (request.incarnation() == config_link_.get_incarnation()) {
-    get_or_add_replica(request.volume_id()).handle_change_request(sender, request);
-    update_inventory(request.volume_id());
+  if (request.base_epoch() != 0) {
+    exclusion_.handle_change_request(sender, request);
+  } else if (request.incarnation() == config_link_.get_incarnation()) {
+    apply_change_request(sender, request);
   }
+}
+
+void ReplicaTable::apply_change_request(NodeId sender, const proto::ChangeRequest& request) {
+  get_or_add_replica(request.volume_id()).handle_change_request(sender, request);
+  update_inventory(request.volume_id());
 }
 
 void ReplicaTable::handle_connection_closed(NodeId peer, Lane lane) {
@@ -307,6 +319,7 @@ void ReplicaTable::send_registration(proto::Registration registration, bool incl
   registration.set_highest_term(metadata_.highest_term());
   *registration.mutable_space() = make_space_status();
   if (include_activations) {
+    exclusion_.close_term(metadata_.highest_term());  // The rebuild would miss a later successor.
     *registration.mutable_deleted_volume_ids() = metadata_.deleted_volume_ids();
     registration.mutable_deleted_volume_ids()->MergeFrom(metadata_.partly_deleted_volume_ids());
     registration.set_zone_format(metadata_.zone_format());

@@ -12,6 +12,7 @@
 #include "health/peer_monitor.h"
 #include "storage/config_link.h"
 #include "storage/disk_stamper.h"
+#include "storage/exclusion_participant.h"
 #include "storage/storage_options.h"
 #include "wire/revocation_log.h"
 
@@ -46,6 +47,7 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   [[nodiscard]] bool has_active_replica() const;
   [[nodiscard]] ChainContext& get_context() { return context_; }
   [[nodiscard]] BlockServer& get_block_server() { return block_server_; }
+  [[nodiscard]] ExclusionParticipant& get_exclusion() { return exclusion_; }
 
   void start_ticks(VolumeId volume) override;
   proto::ServerReports& get_reports() override;
@@ -59,6 +61,7 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   Replica& get_or_add_replica(VolumeId volume);
   void add_replica(VolumeId volume, std::optional<ReplicaLog> log);
   void update_inventory(VolumeId volume);
+  void apply_change_request(NodeId sender, const proto::ChangeRequest& request);
   void record_deleted_volume(VolumeId volume, bool is_partly_deleted);
   void handle_grant(const proto::Grant& grant);
   void add_stall_reports(proto::Heartbeat& heartbeat, TimePoint now);
@@ -78,6 +81,8 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   std::map<VolumeId, std::unique_ptr<Replica>> owned_replicas_;
   absl::flat_hash_map<VolumeId, Replica*> replicas_;  // The same objects, for the data path.
   std::set<VolumeId> stored_volumes_;
+  ExclusionParticipant exclusion_{context_, owned_replicas_,
+                                  std::bind_front(&ReplicaTable::apply_change_request, this)};
   std::uint64_t inventory_digest_ = 0;
   proto::ServerMetadata metadata_;
   bool is_metadata_dirty_ = false;

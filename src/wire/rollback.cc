@@ -12,8 +12,10 @@ constexpr int kMaxRollbackCount = 8;  // They are part of each replica's 4 KiB o
 
 std::uint64_t get_known_epoch(std::uint64_t previous_epoch, std::uint64_t activated_epoch,
                               const proto::ChainDecision& decision) {
-  return decision.epoch() == activated_epoch ? previous_epoch
-                                             : std::max(previous_epoch, activated_epoch);
+  // An exclusion's successor is skipped after an activation only if a disk was old or lost.
+  return decision.epoch() == activated_epoch && !decision.is_exclusion()
+             ? previous_epoch
+             : std::max(previous_epoch, activated_epoch);
 }
 
 LogPosition get_log_position(const proto::ReplicaStatus& status) {
@@ -40,6 +42,7 @@ bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks) {
 
 bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volume) {
   return status.previous_epoch() > volume.epoch() ||
+         (status.decision().is_exclusion() && status.activated_epoch() > volume.epoch()) ||
          is_divergent(get_log_position(status), volume.rollbacks());
 }
 

@@ -5,7 +5,8 @@ target_link_libraries(config_commit PRIVATE catena_admin catena_bench catena_dep
 
 add_executable(config_storm storm_main.cc model_zone.cc)
 target_link_libraries(config_storm PRIVATE catena_config CLI11::CLI11)
-add_test(NAME config_storm COMMAND config_storm --servers 30 --cut-off 9 --volumes 300)
+add_test(NAME config_storm COMMAND config_storm --servers 30 --cut-off 9 --volumes 300
+                                   --min-excluded-replicas 1)
 set_tests_properties(config_storm PROPERTIES PASS_REGULAR_EXPRESSION "^[1-9][0-9]* volumes resumed"
                                              TIMEOUT 120)
 

@@ -2,9 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <random>
 
 #include "wire/codec.h"
+#include "wire/exclusion.h"
+#include "wire/health.pb.h"
+#include "wire/volume_record.h"
 #include "wire/zone_format.h"
 
 namespace catena::config {
@@ -16,10 +20,17 @@ constexpr Duration kReplyDelay = 10ms;
 constexpr Duration kTickInterval = 10ms;
 constexpr std::uint32_t kTicksPerHeartbeat = 25;
 constexpr std::uint32_t kTicksPerStallReport = 30;
+constexpr std::uint32_t kTicksPerHealthReport = 2;
 constexpr Duration kArrivalWindow = 5s;
+constexpr Duration kStallThreshold = 150ms;
+constexpr Duration kSilenceThreshold =
+    60ms;  // After which a gateway reports its unanswered probes.
+constexpr Duration kSurvivorChangeDuration = 4 * kReplyDelay;
+constexpr std::size_t kDecisionsPerTick = 1024;  // More than the leader adopts.
 constexpr double kZipfExponent = 0.8;
 constexpr std::uint64_t kIncarnation = 1;
 constexpr std::uint64_t kCapacityBytes = 1024 * kGiB;
+constexpr std::uint64_t kMaxReplicaCount = 8192;
 
 }  // namespace
 
@@ -40,14 +51,15 @@ void ModelZone::subscribe_gateways(std::uint64_t volume_count) {
 }
 
 void ModelZone::cut_off_servers(std::uint32_t server_count, double request_rate,
-                                ResumeCallback callback) {
+                                ResultCallback callback) {
   cut_off_count_ = server_count;
   const TimePoint now = loop_.get_time();
   double total_weight = 0;
   for (std::size_t rank = 1; rank <= volumes_.size(); ++rank) {
     total_weight += std::pow(rank, -kZipfExponent);
   }
-  resume_callback_ = std::move(callback);
+  result_callback_ = std::move(callback);
+  cut_time_ = now;
   for (const auto& [id, volume] : volumes_) {
     const auto lost_count = std::ranges::count_if(
         volume.members(), [&](const proto::Member& member) { return is_cut_off(member.server()); });
@@ -57,11 +69,11 @@ void ModelZone::cut_off_servers(std::uint32_t server_count, double request_rate,
         rate == 0 ? 0s : from_seconds(std::exponential_distribution(rate)(random));
     if (lost_count != 0 && delay < kArrivalWindow) {
       arrivals_.emplace_back(now + delay, id);
-      resumable_count_ += lost_count < volume.members_size() ? 1 : 0;
+      uncommitted_count_ += lost_count < volume.members_size() ? 1 : 0;
     }
   }
   std::ranges::sort(arrivals_, std::greater());
-  CATENA_CHECK(resumable_count_ != 0, "a cut of server_count={} stalls no volume that can resume",
+  CATENA_CHECK(uncommitted_count_ != 0, "a cut of server_count={} stalls no volume that can resume",
                server_count);
 }
 
@@ -69,37 +81,174 @@ void ModelZone::send(NodeId peer, Lane /*lane*/, MessageType type, ByteSpan head
                      const Buffer& /*first*/, const Buffer& /*second*/) {
   loop_.start_timer(kReplyDelay, [this, peer, type, body = Buffer::copy_from(header)] {
     if (type == MessageType::kGatewayUpdate) {
-      apply_update(parse_protobuf<proto::GatewayUpdate>(body).value());
-    } else if (is_cut_off(std::to_underlying(peer))) {
-      return;
-    } else if (type == MessageType::kServerCommands) {
-      execute_commands(get_number(peer), parse_protobuf<proto::ServerCommands>(body).value());
-    } else if (type == MessageType::kHeartbeatReply &&
-               parse_protobuf<proto::HeartbeatReply>(body).value().needs_registration()) {
-      register_server(get_number(peer));
+      apply_update(peer, parse_protobuf<proto::GatewayUpdate>(body).value());
+    } else if (type == MessageType::kExclusionNotice) {
+      notice_ = parse_protobuf<proto::ExclusionNotice>(body).value();
+    } else if (get_role(peer) == Role::kStorage && !is_cut_off(std::to_underlying(peer))) {
+      handle_server_message(get_number(peer), type, body);
     }
   });
 }
 
-// A gateway reports a new stall at once, and the others in turns.
+void ModelZone::handle_server_message(std::uint32_t number, MessageType type, const Buffer& body) {
+  if (type == MessageType::kServerCommands) {
+    execute_commands(number, parse_protobuf<proto::ServerCommands>(body).value());
+  } else if (type == MessageType::kHealthPolicy) {
+    send_heartbeat(number);
+  } else if (type == MessageType::kHeartbeatReply) {
+    const auto reply = parse_protobuf<proto::HeartbeatReply>(body).value();
+    if (servers_[number].stamp.value() == 0) {
+      servers_[number].stamp.set_value(reply.stamp_offer().next_value());
+    }
+    if (reply.needs_registration()) {
+      register_server(number);
+    }
+  }
+}
+
 void ModelZone::start_stalls() {
-  absl::flat_hash_map<std::uint32_t, proto::GatewayRequest> requests;
   for (; !arrivals_.empty() && arrivals_.back().first <= loop_.get_time(); arrivals_.pop_back()) {
     const auto [time, id] = arrivals_.back();
-    const Epoch epoch = volumes_.at(id).epoch();
-    stalled_volumes_[id % kGatewayCount][id] = {epoch, time};
-    proto::StalledVolume& stall = *requests[id % kGatewayCount].add_stalled_volumes();
-    stall.set_volume_id(id);
-    stall.set_epoch(epoch);
+    stalled_volumes_[id % kGatewayCount][id] = {volumes_.at(id).epoch(), time};
+    unreported_stalls_.emplace_back(time, id);
+    unrequested_stalls_.push_back(id);
+  }
+}
+
+// A gateway reports a stall at the threshold, or at once if it has lost the member for a second.
+void ModelZone::report_new_stalls() {
+  const TimePoint now = loop_.get_time();
+  const Duration threshold = now - cut_time_ < 1s ? kStallThreshold : 0ns;
+  absl::flat_hash_map<std::uint32_t, proto::GatewayRequest> requests;
+  for (; !unreported_stalls_.empty() && now - unreported_stalls_.front().first >= threshold;
+       unreported_stalls_.pop_front()) {
+    const auto [time, id] = unreported_stalls_.front();
+    const auto& stalled = stalled_volumes_[id % kGatewayCount];
+    if (const auto entry = stalled.find(id); entry != stalled.end()) {
+      proto::StalledVolume& stall = *requests[id % kGatewayCount].add_stalled_volumes();
+      stall.set_volume_id(id);
+      stall.set_epoch(entry->second.epoch);
+      stall.set_stalled_ns((now - time).count());
+    }
   }
   for (auto& [gateway, request] : requests) {
     deliver_request(gateway, std::move(request));
   }
 }
 
+void ModelZone::report_silence() {
+  const Duration silence = loop_.get_time() - cut_time_;
+  if (cut_off_count_ == 0 || silence < kSilenceThreshold || notice_.epoch() != 0) {
+    return;
+  }
+  proto::HealthReport report;
+  for (std::uint32_t number = 0; number < cut_off_count_; number += kServersPerRack) {
+    proto::PeerLag& peer = *report.add_peers();
+    peer.set_server(std::to_underlying(make_node_id(Role::kStorage, number)));
+    peer.set_lag_ns(silence.count());
+    peer.set_silence_ns(silence.count());
+  }
+  deliver(make_node_id(Role::kGateway, 0), MessageType::kHealthReport, report);
+}
+
+void ModelZone::run_exclusion_changes() {
+  if (notice_.epoch() == 0) {
+    return;
+  }
+  for (const VolumeId id : std::exchange(unrequested_stalls_, {})) {
+    const NodeId survivor = find_first_survivor(notice_, volumes_.at(id));
+    if (survivor == NodeId::kNone || !stalled_volumes_[id % kGatewayCount].contains(id)) {
+      continue;
+    }
+    const Server& server = servers_[get_number(survivor)];
+    if (server.notice.epoch() == 0) {
+      unrequested_stalls_.push_back(id);
+    } else if (!server.is_closed && !std::ranges::binary_search(
+                                        server.notice.unsettled_volume_ids(), std::uint64_t{id})) {
+      finish_stall(id, kSurvivorChangeDuration);
+      unreported_decisions_.push_back(id);
+    }
+  }
+}
+
+// The servers work in parallel, so the time of this thread must not count as theirs.
+void ModelZone::report_decisions(std::size_t max_count) {
+  std::map<std::uint32_t, proto::ServerReports> reports;
+  for (; max_count > 0 && !unreported_decisions_.empty(); --max_count) {
+    const VolumeId id = unreported_decisions_.front();
+    unreported_decisions_.pop_front();
+    const proto::Volume& volume = volumes_.at(id);
+    const Server& runner = servers_[get_number(find_first_survivor(notice_, volume))];
+    const std::uint64_t commit_index = runner.replicas.at(id).commit_index();
+    proto::ChainDecision decision;
+    decision.set_is_exclusion(true);
+    decision.set_previous_epoch(volume.epoch());
+    decision.set_epoch(notice_.epoch());
+    for (const proto::Member& member : volume.members()) {
+      if (!is_cut_off(member.server())) {
+        add_decided_member(decision, member, true);
+      }
+    }
+    if (decision.members_size() == 1) {
+      add_decided_member(decision, runner.notice.temporary_member(), false);
+    }
+    for (const proto::Member& member : decision.members()) {
+      const std::uint32_t number = get_number(NodeId{member.server()});
+      proto::ReplicaStatus& status = update_status(number, id);
+      prepare_replica(servers_[number], status, decision.epoch(), commit_index, commit_index);
+      status.set_sealed_epoch(decision.epoch());
+      status.set_active_epoch(decision.epoch());
+      status.set_record_revision(volume.revision());
+      *status.mutable_decision() = decision;
+      *reports[number].add_statuses() = status;
+    }
+  }
+  for (auto& [number, message] : reports) {
+    message.set_incarnation(kIncarnation);
+    deliver(make_node_id(Role::kStorage, number), MessageType::kServerReports, message);
+  }
+}
+
+void ModelZone::finish_stall(VolumeId id, Duration delay) {
+  if (const auto node = stalled_volumes_[id % kGatewayCount].extract(id)) {
+    result_.stalls.push_back(loop_.get_time() + delay - node.mapped().start_time);
+  }
+}
+
+proto::ReplicaStatus& ModelZone::update_status(std::uint32_t number, VolumeId volume) {
+  proto::ReplicaStatus& status = servers_[number].replicas[volume];
+  status.set_volume_id(volume);
+  status.set_sequence(++servers_[number].sequence);
+  return status;
+}
+
+void ModelZone::prepare_replica(Server& server, proto::ReplicaStatus& status, Epoch epoch,
+                                LogIndex base_index, LogIndex last_index) {
+  if (status.prepared_epoch() == 0) {
+    server.inventory_digest ^= hash_volume_id(status.volume_id());
+  }
+  if (status.prepared_epoch() == 0 && base_index != 0) {
+    status.add_gaps()->set_end(base_index + 1);
+  }
+  status.set_prepared_epoch(epoch);
+  status.set_commit_index(last_index + 1);
+  status.set_last_index(status.commit_index());
+}
+
 void ModelZone::handle_tick() {
   ++tick_count_;
   start_stalls();
+  run_exclusion_changes();
+  report_new_stalls();
+  report_decisions(kDecisionsPerTick);
+  if (tick_count_ % kTicksPerHealthReport == 0) {
+    report_silence();
+  }
+  if (cut_off_count_ != 0) {  // A further gateway times the answers, with its clock as the id.
+    proto::GatewayRequest request;
+    request.set_request_id(loop_.get_time().time_since_epoch().count());
+    deliver_request(kGatewayCount, std::move(request));
+  }
   for (std::uint32_t number = tick_count_ % kTicksPerHeartbeat; number < servers_.size();
        number += kTicksPerHeartbeat) {
     if (number >= cut_off_count_) {
@@ -118,6 +267,8 @@ void ModelZone::send_heartbeat(std::uint32_t number) {
   heartbeat.set_incarnation(kIncarnation);
   heartbeat.set_inventory_digest(servers_[number].inventory_digest);
   heartbeat.mutable_space()->set_capacity_bytes(kCapacityBytes);
+  heartbeat.mutable_space()->set_max_replica_count(kMaxReplicaCount);
+  *heartbeat.mutable_stamp() = servers_[number].stamp;
   deliver(make_node_id(Role::kStorage, number), MessageType::kHeartbeat, heartbeat);
 }
 
@@ -155,12 +306,7 @@ void ModelZone::register_server(std::uint32_t number) {
 
 void ModelZone::execute_commands(std::uint32_t number, const proto::ServerCommands& commands) {
   Server& server = servers_[number];
-  const auto get_status = [&](VolumeId volume) -> proto::ReplicaStatus& {
-    proto::ReplicaStatus& status = server.replicas[volume];
-    status.set_volume_id(volume);
-    status.set_sequence(++server.sequence);
-    return status;
-  };
+  const auto get_status = std::bind_front(&ModelZone::update_status, this, number);
   proto::ServerReports reports;
   for (const proto::Seal& seal : commands.seals()) {
     proto::ReplicaStatus& status = get_status(seal.volume_id());
@@ -173,15 +319,7 @@ void ModelZone::execute_commands(std::uint32_t number, const proto::ServerComman
   }
   for (const proto::Prepare& prepare : commands.prepares()) {
     proto::ReplicaStatus& status = get_status(prepare.volume_id());
-    if (status.prepared_epoch() == 0) {
-      server.inventory_digest ^= hash_volume_id(prepare.volume_id());
-    }
-    if (status.prepared_epoch() == 0 && prepare.base_index() != 0) {
-      status.add_gaps()->set_end(prepare.base_index() + 1);
-    }
-    status.set_prepared_epoch(prepare.epoch());
-    status.set_commit_index(prepare.last_index() + 1);
-    status.set_last_index(status.commit_index());
+    prepare_replica(server, status, prepare.epoch(), prepare.base_index(), prepare.last_index());
     proto::PrepareReport& report = *reports.add_prepares();
     report.set_epoch(prepare.epoch());
     *report.mutable_status() = status;
@@ -195,25 +333,41 @@ void ModelZone::execute_commands(std::uint32_t number, const proto::ServerComman
   for (const VolumeId volume : commands.status_requests()) {
     *reports.add_statuses() = get_status(volume);
   }
+  if (commands.has_exclusion()) {
+    server.notice = commands.exclusion();
+  }
+  if (const Epoch epoch = commands.closed_exclusion_epoch(); epoch != 0) {
+    server.is_closed = true;
+    report_decisions(unreported_decisions_.size());
+    reports.mutable_exclusion()->set_epoch(epoch);
+    for (const auto& [volume, status] : server.replicas) {
+      if (status.active_epoch() == epoch) {
+        reports.mutable_exclusion()->add_activated_volume_ids(volume);
+      }
+    }
+  }
   if (reports.ByteSizeLong() != 0) {
     reports.set_incarnation(kIncarnation);
     deliver(make_node_id(Role::kStorage, number), MessageType::kServerReports, reports);
   }
 }
 
-void ModelZone::apply_update(const proto::GatewayUpdate& update) {
+void ModelZone::apply_update(NodeId gateway, const proto::GatewayUpdate& update) {
   is_leader_backlogged_ = update.is_backlogged();
+  if (get_number(gateway) == kGatewayCount && update.request_id() != 0) {
+    const TimePoint request_time{Duration(update.request_id())};
+    result_.latencies.push_back(loop_.get_time() - request_time - kReplyDelay);
+  }
   for (const proto::Volume& volume : update.volumes()) {
-    const VolumeId id = volume.spec().id();
-    auto& stalled = stalled_volumes_[id % kGatewayCount];
+    proto::Volume& known = volumes_[volume.spec().id()];
     if (cut_off_count_ == 0) {
-      volumes_[id] = volume;
-    } else if (const auto entry = stalled.find(id);
-               entry != stalled.end() && entry->second.epoch < volume.epoch()) {
-      stalls_.push_back(loop_.get_time() - entry->second.start_time);
-      stalled.erase(entry);
-      if (stalls_.size() == resumable_count_) {
-        resume_callback_(stalls_);
+      known = volume;
+    } else if (known.epoch() < volume.epoch() &&
+               changed_volumes_.insert(volume.spec().id()).second) {
+      finish_stall(volume.spec().id(), 0ns);
+      if (--uncommitted_count_ == 0) {
+        result_.commit_time = loop_.get_time() - cut_time_;
+        result_callback_(result_);
       }
     }
   }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -15,15 +17,19 @@ namespace catena::config {
 // answer each command after a fixed delay.
 class ModelZone final : public Transport {
  public:
-  // Receives how long each volume that kept a reachable member was stalled.
-  using ResumeCallback = std::function<void(std::vector<Duration>)>;
+  struct Result {
+    std::vector<Duration> stalls;     // Of each volume that kept a reachable member.
+    std::vector<Duration> latencies;  // Of the leader's answers to a gateway.
+    Duration commit_time{};           // From the cut until the last new epoch was committed.
+  };
+  using ResultCallback = std::function<void(Result)>;
 
   ModelZone(EventLoop& loop, std::uint32_t server_count);
 
   void subscribe_gateways(std::uint64_t volume_count);
   // Silences the first `server_count` servers. Each of their volumes stalls with its first request
   // within kArrivalWindow. With a `request_rate` of 0 for the zone, all stall at once.
-  void cut_off_servers(std::uint32_t server_count, double request_rate, ResumeCallback callback);
+  void cut_off_servers(std::uint32_t server_count, double request_rate, ResultCallback callback);
 
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   void set_address(NodeId /*peer*/, std::string_view /*address*/) override {}
@@ -40,6 +46,9 @@ class ModelZone final : public Transport {
     absl::flat_hash_map<VolumeId, proto::ReplicaStatus> replicas;
     std::uint64_t inventory_digest = 0;
     std::uint64_t sequence = 0;
+    proto::DiskStamp stamp;
+    proto::ExclusionNotice notice;
+    bool is_closed = false;
   };
 
   struct Stall {
@@ -51,10 +60,20 @@ class ModelZone final : public Transport {
   void start_stalls();
   void send_heartbeat(std::uint32_t number);
   void deliver_request(std::uint32_t gateway, proto::GatewayRequest request);
+  void report_new_stalls();
   void report_stalls(std::uint32_t gateway);
+  void report_silence();
+  void handle_server_message(std::uint32_t number, MessageType type, const Buffer& body);
+  // Resumes the stalled volumes whose survivors have an open exclusion.
+  void run_exclusion_changes();
+  void report_decisions(std::size_t max_count);
+  void finish_stall(VolumeId id, Duration delay);
+  proto::ReplicaStatus& update_status(std::uint32_t number, VolumeId volume);
+  static void prepare_replica(Server& server, proto::ReplicaStatus& status, Epoch epoch,
+                              LogIndex base_index, LogIndex last_index);
   void register_server(std::uint32_t number);
   void execute_commands(std::uint32_t number, const proto::ServerCommands& commands);
-  void apply_update(const proto::GatewayUpdate& update);
+  void apply_update(NodeId gateway, const proto::GatewayUpdate& update);
   void deliver(NodeId sender, MessageType type, const google::protobuf::MessageLite& message);
   [[nodiscard]] bool is_cut_off(std::uint32_t node) const;
 
@@ -65,9 +84,15 @@ class ModelZone final : public Transport {
   std::vector<absl::flat_hash_map<VolumeId, Stall>> stalled_volumes_;  // By gateway.
   std::vector<std::pair<TimePoint, VolumeId>> arrivals_;               // The latest first.
   std::uint32_t cut_off_count_ = 0;
-  std::size_t resumable_count_ = 0;
-  std::vector<Duration> stalls_;
-  ResumeCallback resume_callback_;
+  TimePoint cut_time_;
+  std::deque<std::pair<TimePoint, VolumeId>> unreported_stalls_;  // The oldest first.
+  std::vector<VolumeId> unrequested_stalls_;  // Their successors have not been asked for.
+  proto::ExclusionNotice notice_;             // The gateways'.
+  std::deque<VolumeId> unreported_decisions_;
+  absl::flat_hash_set<VolumeId> changed_volumes_;  // Their new epochs are committed.
+  std::size_t uncommitted_count_ = 0;  // Of the stalled volumes that keep a reachable member.
+  Result result_;
+  ResultCallback result_callback_;
   bool is_leader_backlogged_ = false;
   std::uint32_t tick_count_ = 0;
   PeriodicTask tick_task_;

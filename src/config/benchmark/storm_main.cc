@@ -70,12 +70,22 @@ struct Options {
   std::uint64_t volume_count = 60000;
   double request_rate = 0;
   bool replaces_leader = false;
+  std::uint64_t min_excluded_replica_count = ConfigOptions().min_excluded_replica_count;
 };
 
 double get_thread_cpu_seconds() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+std::string describe_durations(std::vector<Duration> durations) {
+  std::ranges::sort(durations);
+  const auto get_percentile = [&](std::size_t percent) {
+    return durations.empty() ? 0 : to_seconds(durations[(durations.size() - 1) * percent / 100]);
+  };
+  return fmt::format("p50 {:.3f} s, p99 {:.3f} s, longest {:.3f} s", get_percentile(50),
+                     get_percentile(99), get_percentile(100));
 }
 
 void wait_until_settled(UringLoop& loop) {
@@ -111,7 +121,9 @@ void run_benchmark(const Options& options) {
                            return Result<std::unique_ptr<Transport>>(std::move(model));
                          }).value();
   ModelStore store(*loop);
-  ConfigService service(*loop, *transport, store, {.self = make_node_id(Role::kConfig, 1)});
+  ConfigService service(*loop, *transport, store,
+                        {.self = make_node_id(Role::kConfig, 1),
+                         .min_excluded_replica_count = options.min_excluded_replica_count});
   wait_until_settled(*loop);
   admin::Request bootstrap;
   bootstrap.mutable_bootstrap();
@@ -128,22 +140,19 @@ void run_benchmark(const Options& options) {
         [&] { loop->start_timer(kElectionDuration, [&store] { store.start_leadership(); }); });
   }
   store.stop_recording();
-  std::vector<Duration> stalls;
+  ModelZone::Result result;
   const double start_cpu_seconds = get_thread_cpu_seconds();
   zone_loop->post([&] {
     zone->cut_off_servers(options.cut_off_count, options.request_rate,
-                          [&](std::vector<Duration> result) {
-                            stalls = std::move(result);
+                          [&](ModelZone::Result value) {
+                            result = std::move(value);
                             loop->stop();
                           });
   });
   loop->run();
-  std::ranges::sort(stalls);
-  const auto get_stall = [&](std::size_t percent) {
-    return to_seconds(stalls[(stalls.size() - 1) * percent / 100]);
-  };
-  fmt::print("{} volumes resumed: p50 {:.2f} s, p99 {:.2f} s, longest {:.2f} s; {:.2f} s of CPU\n",
-             stalls.size(), get_stall(50), get_stall(99), get_stall(100),
+  fmt::print("{} volumes resumed: {}\n", result.stalls.size(), describe_durations(result.stalls));
+  fmt::print("config answers: {}\n", describe_durations(result.latencies));
+  fmt::print("committed after {:.2f} s, with {:.2f} s of CPU\n", to_seconds(result.commit_time),
              get_thread_cpu_seconds() - start_cpu_seconds);
 }
 
@@ -162,6 +171,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--new-leader", options.replaces_leader,
                "The leader is elected 0.8 s after the cut");
+  app.add_option("--min-excluded-replicas", options.min_excluded_replica_count,
+                 "With fewer replicas in the cut, the leader runs every change itself");
   CLI11_PARSE(app, argc, argv);
   if (options.cut_off_count + catena::kMinMemberCount > options.server_count) {
     fmt::print(stderr, "--cut-off={} must leave at least {} of --servers={}\n",

@@ -3,8 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
-#include <tuple>
+#include <functional>
 
 #include "base/probe.h"
 #include "config/chains/chain_planner.h"
@@ -16,6 +15,7 @@
 #include "config/chains/witness_wait.h"
 #include "config/liveness/penalty.h"
 #include "wire/message_type.h"
+#include "wire/stamp.h"
 #include "wire/volume_record.h"
 
 namespace catena::config {
@@ -101,7 +101,8 @@ bool can_members_finish(const ChainTable& chains, const VolumeState& volume) {
     return state != MemberState::kInactive && state != MemberState::kLost;
   };
   return record.epoch() != 0 && !volume.record.is_rebuilt() && !volume.change->is_salvage &&
-         std::ranges::all_of(record.members(), may_be_active) && head != nullptr && head->is_full();
+         !volume.change->freshness_limit && std::ranges::all_of(record.members(), may_be_active) &&
+         head != nullptr && head->is_full();
 }
 
 void send_phase_commands(ChainTable& chains, VolumeState& volume) {
@@ -132,16 +133,25 @@ void send_phase_commands(ChainTable& chains, VolumeState& volume) {
 
 // The replies arrive while the members prepare. Without one, the change waits for the expiry.
 void revoke_leases(ChainTable& chains, const VolumeState& volume) {
-  std::set<std::tuple<NodeId, std::uint64_t, Epoch>> clients;
-  for (const proto::LeaseExpiry& lease : list_unsealed_leases(
-           volume.change->coordinator.get_participants(), volume.record.volume().epoch())) {
-    clients.emplace(NodeId{lease.gateway()}, lease.client_id(), lease.epoch());
-  }
-  for (const auto& [gateway, client_id, epoch] : clients) {
-    const LeaseRevocation revocation{volume.id, epoch, client_id};
+  for (const auto& [gateway, revocation] : volume.change->coordinator.list_lease_revocations()) {
     chains.get_actions().send_to_gateway(gateway, MessageType::kLeaseRevocation,
                                          get_object_bytes(revocation));
   }
+}
+
+// Gives up the open successor. No member may prepare before that is committed, since a later leader
+// could adopt the successor, whose log may differ.
+void write_freshness_limit(ChainTable& chains, VolumeState& volume) {
+  if (const auto limit = volume.change->freshness_limit) {
+    count_probe("config.successor_given_up");
+    chains.change_volume(volume, VolumeWrite::kPrompt,
+                         [&](proto::VolumeRecord& record) { record.set_freshness_limit(*limit); });
+  }
+}
+
+bool is_freshness_limit_uncommitted(const ChainTable& chains, const VolumeState& volume) {
+  return volume.record.has_freshness_limit() &&
+         !chains.catalog.committed.find_volume(volume.id)->has_freshness_limit();
 }
 
 // Returns false if it abandoned the change.
@@ -165,6 +175,7 @@ bool advance_seal_phase(ChainTable& chains, VolumeState& volume) {
     change.phase_start_time = chains.get_time();
     reset_resend_timer(volume);
     revoke_leases(chains, volume);
+    write_freshness_limit(chains, volume);
   } else if (!coordinator.is_any_awaited(coordinator.get_participants())) {
     count_probe("config.witness_check_failed");
     chains.blockers[volume.id] = describe_missing_witness(chains, volume);
@@ -238,6 +249,15 @@ void evict_link_end(ChainTable& chains, VolumeState& volume, const ServerState& 
   }
 }
 
+// A witness that has kept running may have missed the successor.
+proto::SealReport limit_freshness(proto::SealReport report, proto::Freshness limit) {
+  report.clear_first_prepared_epoch();
+  if (is_less_fresh(limit, report.status().freshness())) {
+    report.mutable_status()->set_freshness(limit);
+  }
+  return report;
+}
+
 void commit_activation(ChainTable& chains, VolumeState& volume) {
   for (const Participant& member : volume.change->coordinator.get_members()) {
     CATENA_CHECK(member.report, "volume={} activates {}, which was not sealed", volume.id,
@@ -258,7 +278,7 @@ void commit_activation(ChainTable& chains, VolumeState& volume) {
 bool can_start_change(const ChainTable& chains, const VolumeState& volume) {
   return is_between_changes(volume.phase) && !volume.decision &&
          chains.get_time() >= volume.retry_time && !chains.needs_new_term &&
-         !chains.unknown_volumes.contains(volume.id);
+         !chains.unknown_volumes.contains(volume.id) && !is_successor_awaited(chains, volume);
 }
 
 void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& members) {
@@ -286,6 +306,8 @@ void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& m
   if (Participant* witness = coordinator.find_participant(volume.confirmed_witness)) {
     witness->confirmation = volume.confirmation;
   }
+  volume.change->freshness_limit =
+      find_freshness_limit(chains, volume, volume.confirmation == Confirmation::kNone);
   volume.is_sealed = true;
   chains.set_phase(volume, VolumePhase::kChanging);
   reset_resend_timer(volume);
@@ -321,7 +343,7 @@ void advance_change(ChainTable& chains, VolumeState& volume) {
              now - change.phase_start_time > kAbandonFactor * chains.get_failure_timeout()) {
     count_probe("config.change_timed_out");
     abandon_change_with_backoff(chains, volume);
-  } else {
+  } else if (!is_freshness_limit_uncommitted(chains, volume)) {
     send_phase_commands(chains, volume);
   }
 }
@@ -350,6 +372,7 @@ void finish_change(ChainTable& chains, VolumeState& volume, proto::ChainDecision
   }
   chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& record) {
     apply_decision(*record.mutable_volume(), std::move(decision));
+    record.clear_freshness_limit();
     if (record.pending_size_bytes() <= record.volume().spec().size_bytes()) {
       record.clear_pending_size_bytes();
     }
@@ -390,11 +413,7 @@ void handle_member_failure(ChainTable& chains, VolumeState& volume, const Server
 
 Epoch allocate_epoch(ChainTable& chains, VolumeState& volume) {
   volume.proposed_epoch = get_highest_epoch(chains, volume) + 1;
-  CATENA_CHECK(volume.proposed_epoch / kEpochsPerTerm == chains.catalog.term,
-               "volume={} proposes epoch={} in term={}", volume.id, volume.proposed_epoch,
-               chains.catalog.term);
-  // A delegated change takes two epochs.
-  chains.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm >= kEpochsPerTerm - 2;
+  chains.record_proposed_epoch(volume.proposed_epoch);
   return volume.proposed_epoch;
 }
 
@@ -422,7 +441,10 @@ void handle_seal_report(ChainTable& chains, VolumeState& volume, const ServerSta
   if (participant == nullptr) {
     return;
   }
-  if (volume.change->coordinator.handle_seal_report(*participant, report, chains.get_time())) {
+  const auto limit = volume.change->freshness_limit;
+  const std::optional limited = limit.transform(std::bind_front(limit_freshness, std::ref(report)));
+  if (volume.change->coordinator.handle_seal_report(*participant, limited ? *limited : report,
+                                                    chains.get_time())) {
     handle_progress(chains, volume);
   } else {
     count_probe("config.seal_refused");

@@ -52,6 +52,9 @@ void ChainController::handle_volume_commit(VolumeId id) {
 
 void ChainController::handle_server_change(const ServerState& server) {
   chains_.publish_server(server);
+  if (exclusions_.handle_server_change(server)) {
+    return;
+  }
   const bool is_available = is_commandable(server);
   for_each_prefetched(chains_.get_inventory(server.id).volumes, std::identity(),
                       make_prefetcher(chains_, PrefetchPurpose::kQueueing), [&](VolumeId id) {
@@ -86,7 +89,11 @@ void ChainController::discard_registration(NodeId server) {
 
 std::size_t ChainController::handle_reports(const ServerState& server,
                                             const proto::ServerReports& reports) {
-  return apply_reports(chains_, server, reports);
+  const std::size_t count = apply_reports(chains_, server, reports);
+  if (reports.has_exclusion()) {
+    exclusions_.handle_report(server, reports.exclusion());
+  }
+  return count + reports.exclusion().activated_volume_ids_size();
 }
 
 void ChainController::handle_lease_revocation_reply(const LeaseRevocation& revocation) {

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "config/chains/chain_table.h"
+#include "config/chains/exclusion_controller.h"
 #include "config/chains/recovery_executor.h"
 #include "config/chains/stall_reports.h"
 #include "config/common/admin_operation.h"
@@ -20,8 +21,14 @@ class ChainController {
   [[nodiscard]] const ChainTable& get_table() const { return chains_; }
 
   // No volume is evaluated before `start` or after `stop`.
-  void start() { chains_.queue.start(); }
-  void stop() { chains_.queue.stop(); }
+  void start() {
+    chains_.queue.start();
+    exclusions_.start();
+  }
+  void stop() {
+    chains_.queue.stop();
+    exclusions_.stop();
+  }
   // Starts the background changes, copies and deletions that the recovery scheduler allows.
   void run_scheduler() { recovery_.run_scheduler(); }
   // Passes on the bandwidth of the grants that have ended.
@@ -38,6 +45,9 @@ class ChainController {
 
   void handle_server_update(const ServerState& server) { chains_.publish_server(server); }
   void handle_server_change(const ServerState& server);
+  void handle_outage(std::span<const NodeId> servers, bool is_confirmed) {
+    exclusions_.handle_outage(servers, is_confirmed);
+  }
 
   // A server that a rebuild has missed has returned or was removed.
   void handle_missed_server_change();
@@ -86,6 +96,7 @@ class ChainController {
   ChainTable chains_;
   StallReports stall_reports_{chains_};
   RecoveryExecutor recovery_{chains_};
+  ExclusionController exclusions_{chains_};
 };
 
 }  // namespace catena::config

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "config/chains/volume_prefetch.h"
 #include "wire/codec.h"
+#include "wire/exclusion.h"
 
 namespace catena::config {
 namespace {
@@ -121,6 +122,7 @@ void ChainTable::erase_volume(VolumeState& volume) {
     }
   }
   replace_index(volume, {}, proto::Volume::default_instance());
+  irregular_volumes_.erase(id);
   --phase_counts_[std::to_underlying(volume.phase)];
   volumes_.erase(id);
   get_mutable_catalog().erase_volume(id);
@@ -137,10 +139,12 @@ void ChainTable::set_phase(VolumeState& volume, VolumePhase next_phase) {
   --phase_counts_[std::to_underlying(previous_phase)];
   ++phase_counts_[std::to_underlying(next_phase)];
   scheduler.set_changing(volume.id, next_phase != VolumePhase::kSettled);
+  update_irregular_volumes(volume);
 }
 
 void ChainTable::index_volume(VolumeState& volume) {
   replace_index(volume, list_named_servers(volume), volume.record.volume());
+  update_irregular_volumes(volume);
 }
 
 void ChainTable::replace_index(VolumeState& volume, ServerList servers,
@@ -163,6 +167,54 @@ void ChainTable::replace_index(VolumeState& volume, ServerList servers,
       retained_count - std::exchange(volume.indexed_retained_count, retained_count);
   delete_order_count_ +=
       order_count - std::exchange(volume.indexed_delete_order_count, order_count);
+  update_epoch_digests(volume, record);
+}
+
+// The members change only with the epoch, or with the deletion.
+void ChainTable::update_epoch_digests(VolumeState& volume, const proto::Volume& record) {
+  const Epoch epoch = record.members().empty() ? Epoch{0} : Epoch{record.epoch()};
+  if (epoch == volume.digested_epoch) {
+    return;
+  }
+  const auto toggle_terms = [&] {
+    for (const NodeId server : volume.digested_members) {
+      get_inventory(server).epoch_digest ^= hash_volume_epoch(volume.id, volume.digested_epoch);
+    }
+  };
+  toggle_terms();
+  volume.digested_epoch = epoch;
+  volume.digested_members.clear();
+  for (const proto::Member& member : record.members()) {
+    volume.digested_members.push_back(NodeId{member.server()});
+  }
+  toggle_terms();
+}
+
+void ChainTable::update_irregular_volumes(VolumeState& volume) {
+  const bool is_irregular =
+      is_unsettled(volume) || volume.indexed_servers.size() != volume.digested_members.size();
+  if (std::exchange(volume.is_irregular, is_irregular) == is_irregular) {
+    return;
+  }
+  if (is_irregular) {
+    irregular_volumes_.insert(volume.id);
+  } else {
+    irregular_volumes_.erase(volume.id);
+  }
+}
+
+Epoch ChainTable::allocate_zone_epoch() {
+  record_proposed_epoch(highest_epoch_ + 1);
+  zone_epoch_ = highest_epoch_;
+  return zone_epoch_;
+}
+
+void ChainTable::record_proposed_epoch(Epoch epoch) {
+  CATENA_CHECK(epoch / kEpochsPerTerm == catalog.term, "epoch={} is proposed in term={}", epoch,
+               catalog.term);
+  highest_epoch_ = std::max(highest_epoch_, epoch);
+  // A delegated change takes two epochs.
+  needs_new_term |= epoch % kEpochsPerTerm >= kEpochsPerTerm - 2;
 }
 
 void ChainTable::request_status(NodeId server, VolumeId volume) {
@@ -184,7 +236,7 @@ Result<const VolumeState*> find_named_volume(const ChainTable& chains, const std
 }
 
 Epoch get_highest_epoch(const ChainTable& chains, const VolumeState& volume) {
-  return std::max<Epoch>(chains.catalog.term * kEpochsPerTerm, volume.proposed_epoch);
+  return std::max(chains.get_zone_epoch(), volume.proposed_epoch);
 }
 
 }  // namespace catena::config

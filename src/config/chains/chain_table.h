@@ -8,6 +8,7 @@
 
 #include "config/catalog/catalog.h"
 #include "config/chains/chain_actions.h"
+#include "config/chains/exclusion.h"
 #include "config/chains/volume_queue.h"
 #include "config/chains/volume_state.h"
 #include "config/gateways/gateway_directory.h"
@@ -24,6 +25,7 @@ struct ServerInventory {
   absl::btree_set<VolumeId> volumes;       // Those whose state names this server.
   std::uint64_t inactive_chain_count = 0;  // Of which it is a member that does not serve.
   TimePoint report_time = kDistantPast;
+  std::uint64_t epoch_digest = 0;  // Of the records that name it as a member. See ExclusionNotice.
 
   std::uint64_t digest = 0;  // Of the replicas that it has reported.
   std::uint64_t digest_difference = 0;
@@ -97,6 +99,16 @@ class ChainTable {
   void index_volume(VolumeState& volume);
   [[nodiscard]] std::uint64_t count_retained_replicas() const { return retained_replica_count_; }
   [[nodiscard]] std::uint64_t count_delete_orders() const { return delete_order_count_; }
+  // Returns those that are not settled, have a replica beside the members, or may lack an epoch.
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_irregular_volumes() const {
+    return irregular_volumes_;
+  }
+
+  // Returns an epoch above every one that was proposed for any volume, and below every later one.
+  Epoch allocate_zone_epoch();
+  // Requires an epoch of this term.
+  void record_proposed_epoch(Epoch epoch);
+  [[nodiscard]] Epoch get_zone_epoch() const { return zone_epoch_; }
 
   void request_status(NodeId server, VolumeId volume);
 
@@ -107,6 +119,7 @@ class ChainTable {
 
   RecoveryScheduler scheduler;
   VolumeQueue queue;
+  Exclusion exclusion;
   std::map<VolumeId, Blocker> blockers;
   absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
   bool needs_new_term = false;                // A volume has used up the epochs of this term.
@@ -114,6 +127,8 @@ class ChainTable {
  private:
   VolumeState& add_state(VolumeId id, VolumePhase phase);
   void replace_index(VolumeState& volume, ServerList servers, const proto::Volume& record);
+  void update_epoch_digests(VolumeState& volume, const proto::Volume& record);
+  void update_irregular_volumes(VolumeState& volume);
 
   ChainDependencies dependencies_;
   // Neither is iterated: they have no fixed order.
@@ -122,6 +137,9 @@ class ChainTable {
   std::array<std::uint64_t, kVolumePhaseCount> phase_counts_{};
   std::uint64_t retained_replica_count_ = 0;
   std::uint64_t delete_order_count_ = 0;
+  absl::btree_set<VolumeId> irregular_volumes_;
+  Epoch zone_epoch_ = catalog.term * kEpochsPerTerm;  // The last that was allocated.
+  Epoch highest_epoch_ = zone_epoch_;
 };
 
 Result<VolumeState*> find_named_volume(ChainTable& chains, const std::string& name);

@@ -26,7 +26,8 @@ bool can_delegate(ChainTable& chains, const VolumeState& volume, const PlannedCh
   const auto is_old_member = [&](const PlannedMember& member) {
     return find_member(record, member.server) != nullptr;
   };
-  return !volume.is_sealed && std::ranges::all_of(record.members(), is_active) &&
+  return !volume.is_sealed && !volume.record.has_freshness_limit() &&
+         std::ranges::all_of(record.members(), is_active) &&
          std::ranges::any_of(members, is_old_member);
 }
 
@@ -113,6 +114,14 @@ void handle_decision(ChainTable& chains, VolumeState& volume,
   if (decision.previous_epoch() != volume.record.volume().epoch()) {
     return;
   }
+  if (decision.is_exclusion()) {
+    if (!volume.decision && is_well_formed(decision) &&
+        decision.epoch() == chains.exclusion.epoch && is_successor_adoptable(chains, volume)) {
+      volume.decision = std::make_unique<proto::ChainDecision>(decision);
+      chains.exclusion.decided_volumes.emplace_back(chains.get_time(), volume.id);
+    }
+    return;
+  }
   if (!volume.decision && is_well_formed(decision)) {
     volume.decision = std::make_unique<proto::ChainDecision>(decision);
   }
@@ -129,7 +138,11 @@ void adopt_decision(ChainTable& chains, VolumeState& volume) {
   for (const NodeId server : outdated) {
     chains.request_status(server, volume.id);
   }
-  count_probe(volume.change ? "config.decision_adopted" : "config.decision_adopted_late");
+  if (volume.decision->is_exclusion()) {
+    count_probe("config.exclusion_decision_adopted");
+  } else {
+    count_probe(volume.change ? "config.decision_adopted" : "config.decision_adopted_late");
+  }
   const std::unique_ptr<proto::ChainDecision> decision = std::move(volume.decision);
   chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& record) {
     erase_elements(

@@ -133,8 +133,9 @@ VolumeState* apply_status(ChainTable& chains, const ServerState& server,
        std::ranges::none_of(volume->replicas, [&](const ReplicaState& other) {
          return other.prepared_epoch == replica->active_epoch && other.active_epoch == 0;
        }));
-  // A running change reads its own reports, and the volume is evaluated when it ends.
-  if (volume->change) {
+  // A running change reads its own reports, and the volume is evaluated when it ends, or when its
+  // decision is adopted.
+  if (volume->change || volume->decision) {
     return volume;
   }
   if (get_chain_state(previous) != get_chain_state(*replica) ||

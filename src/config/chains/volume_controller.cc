@@ -263,6 +263,8 @@ void evaluate_chain(ChainTable& chains, VolumeState& volume) {
     chains.blockers[volume.id] = *std::move(blocker);
   } else if (can_start_change(chains, volume)) {
     start_urgent_change(chains, volume);
+  } else if (is_successor_awaited(chains, volume)) {
+    chains.exclusion.waiting_volumes.insert(volume.id);
   }
   if (volume.change && volume.change->is_delegated) {
     advance_delegated_change(chains, volume);
@@ -315,7 +317,8 @@ void order_replica_deletion(ChainTable& chains, VolumeState& volume, NodeId serv
     update_record(chains, volume);  // The scheduler may have learned first that a member is full.
   }
   if (record.is_deleted() || volume.change || !has_two_full_members(record) ||
-      find_member(record, server) != nullptr || has_delete_order(record, server)) {
+      find_member(record, server) != nullptr || has_delete_order(record, server) ||
+      !list_open_successor(chains, volume).empty()) {
     count_probe("config.deletion_refused");
     chains.scheduler.update_volume(record);
     return;

@@ -50,6 +50,7 @@ struct ChainChange {
   std::optional<proto::DataLoss> data_loss;  // Recorded with the activation.
   TimePoint commit_query_time = kNever;      // Of the first. See commit_query.h.
   std::vector<NodeId> answered_gateways;
+  std::optional<proto::Freshness> freshness_limit;  // See find_freshness_limit.
 };
 
 // Guest I/O that waits in the last active epoch.
@@ -87,6 +88,9 @@ struct VolumeState {
   ServerList inactive_members;  // Those whose inactive_chain_count includes this volume.
   int indexed_retained_count = 0;
   int indexed_delete_order_count = 0;
+  Epoch digested_epoch = 0;  // With which the epoch_digest of each of the next includes it.
+  ServerList digested_members;
+  bool is_irregular = false;  // See ChainTable::get_irregular_volumes.
 
   std::unique_ptr<proto::ChainDecision> decision;  // Reported, and not adopted yet.
   Epoch proposed_epoch = 0;                        // The highest of this leadership.
@@ -120,6 +124,12 @@ struct VolumeState {
 inline const ReplicaState* find_replica(const VolumeState& volume, NodeId server) {
   const auto* replica = std::ranges::find(volume.replicas, server, &ReplicaState::server);
   return replica == volume.replicas.end() ? nullptr : replica;
+}
+
+// Returns whether the members may serve another epoch than the record has, or lack a rollback.
+inline bool is_unsettled(const VolumeState& volume) {
+  return volume.phase != VolumePhase::kSettled || volume.record.is_rebuilt() ||
+         volume.record.has_freshness_limit();
 }
 
 // Returns the highest that a member has reported.

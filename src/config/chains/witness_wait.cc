@@ -31,6 +31,15 @@ std::string describe_incomplete_log(const VolumeState& volume) {
                      damaged->server);
 }
 
+void add_missing_successor_members(const ChainTable& chains, const VolumeState& volume,
+                                   NodeId removed_server, WitnessSurvey& survey) {
+  for (const NodeId server : list_missing_successor_members(chains, volume)) {
+    if (server != removed_server && std::ranges::count(survey.missing, server) == 0) {
+      survey.missing.push_back(server);
+    }
+  }
+}
+
 // All witnesses have restarted. `reason` is empty unless their log is known to be incomplete.
 Blocker describe_witness_wait(const proto::Volume& record, const WitnessSurvey& survey,
                               std::string reason) {
@@ -88,6 +97,10 @@ WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volu
     }
   }
   survey.is_proven |= has_fresh_witness && last_index >= get_known_commit_index(volume);
+  if (const auto limit = find_freshness_limit(chains, volume, /*awaits_missing_members=*/false)) {
+    survey.is_proven &= limit == proto::FRESH;
+    add_missing_successor_members(chains, volume, removed_server, survey);
+  }
   if (may_have_moved(chains, volume)) {
     survey.is_proven = false;
     std::ranges::copy_if(chains.catalog.list_missed_servers(), std::back_inserter(survey.missing),
@@ -137,6 +150,12 @@ Blocker describe_missing_witness(const ChainTable& chains, const VolumeState& vo
     } else if (is_missing_member(participant)) {
       survey.missing.push_back(participant.server);
     }
+  }
+  if (volume.change->freshness_limit == proto::STALE) {
+    survey.is_proven = find_freshness_limit(chains, volume, false) == proto::FRESH;
+    add_missing_successor_members(chains, volume, NodeId::kNone, survey);
+    return describe_witness_wait(record, survey,
+                                 "the chain may have continued on servers that have not reported");
   }
   return describe_witness_wait(record, survey,
                                survey.is_proven ? "" : describe_incomplete_log(volume));

@@ -212,6 +212,11 @@ std::optional<NodeId> GatewayDirectory::find_client_shard(NodeId gateway, Volume
   return std::nullopt;
 }
 
+std::vector<NodeId> GatewayDirectory::list_shards() const {
+  const auto shards = std::views::keys(gateways_);
+  return {shards.begin(), shards.end()};
+}
+
 std::vector<NodeId> GatewayDirectory::list_subscribed_shards(VolumeId volume) const {
   std::vector<NodeId> shards;
   if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {

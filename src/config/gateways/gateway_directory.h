@@ -56,6 +56,8 @@ class GatewayDirectory {
   // Returns the shard of `gateway` that has a client of either kind.
   [[nodiscard]] std::optional<NodeId> find_client_shard(NodeId gateway, VolumeId volume) const;
   [[nodiscard]] std::vector<NodeId> list_subscribed_shards(VolumeId volume) const;
+  // Returns those that are connected.
+  [[nodiscard]] std::vector<NodeId> list_shards() const;
   // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
   [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
   // Returns whether every shard of `gateway` has reported at `time` or later, even if it is down

@@ -176,6 +176,8 @@ void MetadataState::apply_change(const MetadataChange& change, std::vector<Volum
     apply_map_change(requests_, change.key.substr(kRequestPrefix.size()), change);
   } else if (change.key == kStampsKey) {
     change.value ? parse_record(change, stamps_) : stamps_.Clear();
+  } else if (change.key == kExclusionKey) {
+    change.value ? parse_record(change, exclusion_) : exclusion_.Clear();
   } else if (change.key == kClusterKey) {
     parse_record(change, cluster_);
     CATENA_CHECK(get_format() <= kMaxFormat, "metadata has format_version={}, expected at most {}",

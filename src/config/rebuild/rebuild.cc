@@ -297,6 +297,7 @@ void Rebuild::write_servers() {
   }
   if (!is_store_current_) {
     catalog_.erase_stamps();  // Outdated ones would vouch for old disks.
+    catalog_.erase_exclusion();
     // A removed server would otherwise count among the missing ones of every later rebuild.
     for (const auto& [id, server] : catalog_.get_servers()) {
       if (server.record.mode() == proto::ServerRecord::REMOVED) {

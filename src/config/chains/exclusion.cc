@@ -1,0 +1,120 @@
+#include "config/chains/exclusion.h"
+
+#include <algorithm>
+
+#include "config/chains/chain_table.h"
+
+namespace catena::config {
+namespace {
+
+using Progress = Exclusion::Progress;
+
+const Exclusion::Participant& get_participant(const ChainTable& chains, NodeId server) {
+  return chains.exclusion.participants.at(server);
+}
+
+// The survivors derive the same members from their notices.
+ServerList list_successor(const Exclusion& exclusion, const proto::Volume& record) {
+  ServerList members;
+  if (record.epoch() == 0 || record.epoch() >= exclusion.epoch) {
+    return members;
+  }
+  for (const proto::Member& member : record.members()) {
+    if (exclusion.participants.contains(NodeId{member.server()})) {
+      members.push_back(NodeId{member.server()});
+    }
+  }
+  if (members.empty() || std::ssize(members) == record.members_size()) {
+    return {};
+  }
+  if (members.size() == 1) {
+    members.push_back(NodeId{exclusion.participants.at(members[0]).record.temporary_server()});
+  }
+  return members.back() == NodeId::kNone ? ServerList() : members;
+}
+
+bool has_progress(const ChainTable& chains, const ServerList& servers, Progress progress) {
+  return std::ranges::any_of(
+      servers, [&](NodeId server) { return get_participant(chains, server).progress >= progress; });
+}
+
+bool has_restarted_report(const ChainTable& chains, NodeId server) {
+  const std::uint64_t incarnation = get_participant(chains, server).restarted_incarnation;
+  return incarnation != 0 && incarnation == chains.get_server(server).heartbeat.incarnation();
+}
+
+bool is_report_expected(const ChainTable& chains, NodeId id) {
+  const ServerState& server = chains.get_server(id);
+  return get_participant(chains, id).progress != Progress::kOpen ||
+         ((is_commandable(server) || is_unknown(server)) && !has_restarted_report(chains, id));
+}
+
+// Every member stores the decision before any is activated, so one current disk without it proves
+// that the successor has not served.
+bool has_fresh_report(const ChainTable& chains, const VolumeState& volume, NodeId server) {
+  const Exclusion::Participant& participant = get_participant(chains, server);
+  if (!has_restarted_report(chains, server) ||
+      is_disk_lost(chains.get_server(server), participant.record.disk_id())) {
+    return false;
+  }
+  const ReplicaState* replica = find_replica(volume, server);
+  if (replica == nullptr || replica->prepared_epoch == 0) {
+    return participant.is_disk_fresh;
+  }
+  // Only a member has been activated, which its replica's freshness refers to.
+  return !replica->has_dropped_records &&
+         (participant.is_disk_fresh || (replica->freshness == proto::FRESH &&
+                                        find_member(volume.record.volume(), server) != nullptr));
+}
+
+}  // namespace
+
+ServerList list_open_successor(const ChainTable& chains, const VolumeState& volume) {
+  ServerList members = list_successor(chains.exclusion, volume.record.volume());
+  if (members.empty() || volume.record.has_freshness_limit() ||
+      chains.exclusion.unsettled_volumes.contains(volume.id) ||
+      has_progress(chains, members, Progress::kClosed)) {
+    return {};
+  }
+  return members;
+}
+
+bool is_successor_awaited(const ChainTable& chains, const VolumeState& volume) {
+  return std::ranges::any_of(list_open_successor(chains, volume),
+                             [&](NodeId server) { return is_report_expected(chains, server); });
+}
+
+bool is_successor_adoptable(const ChainTable& chains, const VolumeState& volume) {
+  const ServerList members = list_open_successor(chains, volume);
+  return !members.empty() && !has_progress(chains, members, Progress::kClosing);
+}
+
+ServerList list_missing_successor_members(const ChainTable& chains, const VolumeState& volume) {
+  ServerList missing;
+  for (const NodeId id : list_open_successor(chains, volume)) {
+    if (!is_report_expected(chains, id) && !has_restarted_report(chains, id) &&
+        !is_disk_gone(chains.get_server(id), get_participant(chains, id).record.disk_id())) {
+      missing.push_back(id);
+    }
+  }
+  return missing;
+}
+
+std::optional<proto::Freshness> find_freshness_limit(const ChainTable& chains,
+                                                     const VolumeState& volume,
+                                                     bool awaits_missing_members) {
+  if (volume.record.has_freshness_limit()) {
+    return volume.record.freshness_limit();
+  }
+  const ServerList members = list_open_successor(chains, volume);
+  if (members.empty() || is_successor_awaited(chains, volume)) {
+    return std::nullopt;
+  }
+  const bool is_proven =
+      std::ranges::any_of(members,
+                          [&](NodeId id) { return has_fresh_report(chains, volume, id); }) &&
+      (!awaits_missing_members || list_missing_successor_members(chains, volume).empty());
+  return is_proven ? proto::FRESH : proto::STALE;
+}
+
+}  // namespace catena::config

@@ -1,0 +1,296 @@
+#include "config/chains/exclusion_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/probe.h"
+#include "config/chains/exclusion_notices.h"
+#include "config/chains/volume_controller.h"
+#include "config/chains/volume_prefetch.h"
+
+namespace catena::config {
+namespace {
+
+using Progress = Exclusion::Progress;
+
+constexpr Duration kStepInterval = 10ms;
+constexpr Duration kReportResendInterval = 500ms;
+// The statuses of the other members arrive within this time, so none has to be requested.
+constexpr Duration kAdoptionDelay = 20ms;
+constexpr std::size_t kMaxAdoptionCount = 256;  // Per loop iteration; a few milliseconds.
+// In failure timeouts. An exclusion stays open beyond the first while the leader lags behind the
+// survivors, since it could not change the remaining chains at their rate either.
+constexpr int kMaxOpenFactor = 8;
+
+}  // namespace
+
+ExclusionController::ExclusionController(ChainTable& chains)
+    : chains_(chains),
+      record_(chains.catalog.committed.get_exclusion()),
+      timer_(chains.get_loop()) {
+  load_record();
+}
+
+void ExclusionController::start() {
+  is_started_ = true;
+  schedule_step(0ns);
+}
+
+void ExclusionController::stop() {
+  is_started_ = false;
+  timer_.cancel();
+}
+
+void ExclusionController::handle_outage(std::span<const NodeId> servers, bool is_confirmed) {
+  std::uint64_t replica_count = 0;
+  for (const NodeId server : servers) {
+    replica_count += chains_.get_inventory(server).volumes.size();
+  }
+  if (replica_count >= chains_.options.min_excluded_replica_count && exclusion_.epoch == 0) {
+    outage_ = {{servers.begin(), servers.end()},
+               is_confirmed,
+               chains_.get_time() + (2 * chains_.get_failure_timeout())};
+    try_open_exclusion();
+    schedule_step(kStepInterval);
+  }
+}
+
+bool ExclusionController::handle_server_change(const ServerState& server) {
+  if (chains_.get_time() >= closing_time_ || is_commandable(server)) {
+    return false;
+  }
+  if (exclusion_.participants.contains(server.id)) {
+    count_probe("config.exclusion_lost_participant");
+    closing_time_ = chains_.get_time();
+    return false;
+  }
+  postponed_servers_.push_back(server.id);
+  return true;
+}
+
+void ExclusionController::handle_report(const ServerState& server,
+                                        const proto::ExclusionReport& report) {
+  const auto entry = exclusion_.participants.find(server.id);
+  if (report.epoch() != exclusion_.epoch || entry == exclusion_.participants.end() ||
+      entry->second.progress != Progress::kOpen) {
+    return;
+  }
+  bool has_every_decision = true;
+  for (const VolumeId id : report.activated_volume_ids()) {
+    if (const VolumeState* volume = chains_.find_volume(id);
+        volume != nullptr && !volume->decision && is_successor_adoptable(chains_, *volume)) {
+      count_probe("config.exclusion_decision_requested");
+      chains_.request_status(server.id, id);
+      has_every_decision = false;
+    }
+  }
+  if (!has_every_decision) {
+    return;
+  }
+  Exclusion::Participant& participant = entry->second;
+  if (server.heartbeat.incarnation() == participant.record.incarnation()) {
+    participant.progress = Progress::kReported;
+  } else {
+    count_probe("config.exclusion_restarted_report");
+    participant.restarted_incarnation = server.heartbeat.incarnation();
+    participant.is_disk_fresh = report.is_disk_fresh();
+    for (const VolumeId id : chains_.get_inventory(server.id).volumes) {
+      chains_.queue.push(chains_.get_volume(id));
+    }
+    evaluate_waiting_volumes();
+  }
+}
+
+void ExclusionController::schedule_step(Duration delay) {
+  if (is_started_ && !timer_.is_running() && (outage_ || exclusion_.epoch != 0)) {
+    timer_.start(delay, [this] { run_step(); });
+  }
+}
+
+void ExclusionController::run_step() {
+  try_open_exclusion();
+  adopt_decisions();
+  const TimePoint now = chains_.get_time();
+  const auto& decided = exclusion_.decided_volumes;
+  const bool is_lagging = !decided.empty() && now - decided.front().first >= kAdoptionDelay;
+  const bool is_postponed =
+      is_lagging && now < closing_time_ + (kMaxOpenFactor * chains_.options.failure_timeout);
+  if (exclusion_.epoch != 0 && now >= closing_time_ && !is_postponed) {
+    const bool is_report_expected = request_reports();
+    if (decided.empty() && !is_committing_) {
+      commit_closures();
+    }
+    if (!is_report_expected && decided.empty() && !is_committing_) {
+      for (const NodeId server : std::exchange(postponed_servers_, {})) {
+        for (const VolumeId id : chains_.get_inventory(server).volumes) {
+          chains_.queue.push(chains_.get_volume(id));
+        }
+      }
+      if (!has_open_successor()) {
+        erase_exclusion();
+      }
+    }
+  }
+  schedule_step(is_lagging ? 0ns : kStepInterval);
+}
+
+// An unknown server would be omitted although it works. Without its stamp, a participant that
+// restarts could not vouch for its disk.
+bool ExclusionController::can_open_exclusion() const {
+  absl::flat_hash_set<NodeId> stamped_servers;
+  for (const auto& entry : chains_.catalog.committed.get_stamps().entries()) {
+    stamped_servers.insert(NodeId{entry.server()});
+  }
+  const auto is_ready = [&](const ServerState& server) {
+    return !is_unknown(server) && (!is_commandable(server) || stamped_servers.contains(server.id));
+  };
+  return is_started_ && chains_.catalog.is_format_3_enabled() &&
+         !chains_.catalog.is_commit_stalled() && !chains_.needs_new_term &&
+         std::ranges::all_of(chains_.health.get_servers() | std::views::values, is_ready);
+}
+
+void ExclusionController::try_open_exclusion() {
+  const auto has_returned = [&](NodeId id) { return is_commandable(chains_.get_server(id)); };
+  if (outage_ && (chains_.get_time() > outage_->deadline ||
+                  std::ranges::all_of(outage_->servers, has_returned))) {
+    outage_.reset();
+  }
+  if (!outage_ || !can_open_exclusion()) {
+    return;
+  }
+  const bool is_confirmed = std::exchange(outage_, std::nullopt)->is_confirmed;
+  record_ = make_exclusion_record(chains_, chains_.allocate_zone_epoch());
+  count_probe("config.exclusion_opened");
+  spdlog::info("exclusion epoch={} has participant_count={} of server_count={}", record_.epoch(),
+               record_.participants_size(), chains_.health.get_servers().size());
+  load_record();
+  closing_time_ = kNever;
+  is_committing_ = true;
+  chains_.get_mutable_catalog().write_exclusion(record_);
+  chains_.get_mutable_catalog().call_after_commit([this, is_confirmed] {
+    is_committing_ = false;
+    if (closing_time_ == kNever) {
+      closing_time_ = chains_.get_time() + chains_.options.failure_timeout;
+      send_exclusion_notices(chains_, is_confirmed);
+    }
+    // They may wait for a change of the leader, or for one that it has begun.
+    for (const VolumeId id : chains_.get_irregular_volumes()) {
+      if (exclusion_.unsettled_volumes.contains(id)) {
+        chains_.queue.push(chains_.get_volume(id));
+      }
+    }
+  });
+}
+
+void ExclusionController::load_record() {
+  exclusion_ = {.epoch = record_.epoch()};
+  resolved_count_ = 0;
+  for (const proto::ExclusionRecord::Participant& participant : record_.participants()) {
+    exclusion_.participants[NodeId{participant.server()}] = {
+        .record = participant,
+        .progress = participant.is_closed() ? Progress::kClosed : Progress::kOpen};
+  }
+}
+
+void ExclusionController::adopt_decisions() {
+  auto& decided = exclusion_.decided_volumes;
+  std::vector<VolumeId> ids;
+  for (; !decided.empty() && ids.size() < kMaxAdoptionCount &&
+         chains_.get_time() - decided.front().first >= kAdoptionDelay;
+       decided.pop_front()) {
+    ids.push_back(decided.front().second);
+  }
+  for_each_prefetched(ids, std::identity(), make_prefetcher(chains_, PrefetchPurpose::kEvaluation),
+                      [this](VolumeId id) {
+                        if (VolumeState* volume = chains_.find_volume(id);
+                            volume != nullptr && volume->decision) {
+                          evaluate_volume(chains_, *volume);
+                        }
+                      });
+}
+
+bool ExclusionController::request_reports() {
+  const TimePoint now = chains_.get_time();
+  bool is_report_expected = false;
+  proto::ServerCommands command;
+  command.set_closed_exclusion_epoch(exclusion_.epoch);
+  for (const proto::ExclusionRecord::Participant& entry : record_.participants()) {
+    const ServerState& server = chains_.get_server(NodeId{entry.server()});
+    Exclusion::Participant& participant = exclusion_.participants.at(server.id);
+    if (participant.progress != Progress::kOpen || !is_commandable(server) ||
+        participant.restarted_incarnation == server.heartbeat.incarnation()) {
+      continue;
+    }
+    is_report_expected = true;
+    if (now - participant.command_time >= kReportResendInterval) {
+      participant.command_time = now;
+      chains_.get_actions().queue_commands(server.id, command);
+    }
+  }
+  return is_report_expected;
+}
+
+// Every reported decision is queued for a commit by now, so none is committed later than this.
+void ExclusionController::commit_closures() {
+  std::vector<NodeId> servers;
+  for (proto::ExclusionRecord::Participant& entry : *record_.mutable_participants()) {
+    if (Progress& progress = exclusion_.participants.at(NodeId{entry.server()}).progress;
+        progress == Progress::kReported) {
+      progress = Progress::kClosing;
+      entry.set_is_closed(true);
+      servers.push_back(NodeId{entry.server()});
+    }
+  }
+  if (servers.empty()) {
+    return;
+  }
+  is_committing_ = true;
+  chains_.get_mutable_catalog().write_exclusion(record_);
+  chains_.get_mutable_catalog().call_after_commit([this, servers = std::move(servers)] {
+    is_committing_ = false;
+    for (const NodeId server : servers) {
+      exclusion_.participants.at(server).progress = Progress::kClosed;
+    }
+    evaluate_waiting_volumes();
+  });
+}
+
+void ExclusionController::evaluate_waiting_volumes() {
+  for (const VolumeId id : std::exchange(exclusion_.waiting_volumes, {})) {
+    if (VolumeState* volume = chains_.find_volume(id)) {
+      chains_.queue.push(*volume);
+    }
+  }
+}
+
+// Every open successor has a survivor whose closure is not committed.
+bool ExclusionController::has_open_successor() {
+  for (; resolved_count_ < record_.participants_size(); ++resolved_count_) {
+    const auto& entry = record_.participants(resolved_count_);
+    const auto is_open = [&](VolumeId id) {
+      return !list_open_successor(chains_, chains_.get_volume(id)).empty();
+    };
+    if (!entry.is_closed() &&
+        std::ranges::any_of(chains_.get_inventory(NodeId{entry.server()}).volumes, is_open)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void ExclusionController::erase_exclusion() {
+  is_committing_ = true;
+  chains_.get_mutable_catalog().erase_exclusion();
+  chains_.get_mutable_catalog().call_after_commit([this] {
+    count_probe("config.exclusion_erased");
+    spdlog::info("exclusion epoch={} is closed", exclusion_.epoch);
+    is_committing_ = false;
+    evaluate_waiting_volumes();
+    record_.Clear();
+    load_record();
+  });
+}
+
+}  // namespace catena::config

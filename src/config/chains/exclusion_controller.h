@@ -1,0 +1,60 @@
+#pragma once
+
+#include <span>
+
+#include "config/chains/chain_table.h"
+
+namespace catena::config {
+
+// Takes an exclusion from the verdict to the removal of its record: commits it, announces it,
+// adopts the survivors' decisions in the background, and closes it. There is one at a time, and the
+// leader changes the chains of a further fault itself. See docs/exclusions.md.
+class ExclusionController {
+ public:
+  // Loads the committed exclusion, which it closes.
+  explicit ExclusionController(ChainTable& chains);
+
+  // It does nothing before `start` or after `stop`.
+  void start();
+  void stop();
+
+  // See HealthListener.
+  void handle_outage(std::span<const NodeId> servers, bool is_confirmed);
+  // Returns true if the volumes of `server` need no evaluation until the exclusion is closed.
+  bool handle_server_change(const ServerState& server);
+  // The statuses that came with `report` have been applied.
+  void handle_report(const ServerState& server, const proto::ExclusionReport& report);
+
+ private:
+  struct Outage {
+    std::vector<NodeId> servers;
+    bool is_confirmed = false;
+    TimePoint deadline;
+  };
+
+  void schedule_step(Duration delay);
+  void run_step();
+  [[nodiscard]] bool can_open_exclusion() const;
+  void try_open_exclusion();
+  void load_record();
+  void adopt_decisions();
+  // Returns whether a reachable participant has yet to report.
+  bool request_reports();
+  void commit_closures();
+  void evaluate_waiting_volumes();
+  [[nodiscard]] bool has_open_successor();
+  void erase_exclusion();
+
+  ChainTable& chains_;
+  Exclusion& exclusion_ = chains_.exclusion;
+  bool is_started_ = false;
+  std::optional<Outage> outage_;  // Until the leader knows every server.
+  proto::ExclusionRecord record_;
+  bool is_committing_ = false;  // A second write could overtake the adoptions before it.
+  TimePoint closing_time_ = kDistantPast;
+  std::vector<NodeId> postponed_servers_;
+  int resolved_count_ = 0;  // The first participants, which have no open successor.
+  Timer timer_;
+};
+
+}  // namespace catena::config

@@ -178,3 +178,12 @@ The same reader compared the diffs of the system tests, the simulator's scenario
 | After a salvage or an accepted loss, a new client reads | Stricter: the earlier client must get `EIO`. |
 | `DeleteOrderTest`, one `SpaceReserveTest` and the rollback after a restart have other delays or timeouts | They change the setup, and no assertion. |
 | `test_format_gate.py` deletes a gateway's `clients` file before it starts 0.2.1 there | That release cannot read the file. The test is about its refusal by the config service. |
+
+## Exclusions
+
+The author of the outage verdict, who wrote none of this change, reviewed it.
+
+| Change | Verdict |
+|---|---|
+| `wait_until_dropped` in `operator_rollback.cc` demanded the drop in the committed record as soon as a read had finished. It now waits for it while an exclusion exists, for up to 5 s | As strict without an exclusion. With one it still demands the committed drop by the closure, and service before that. A successor serves before its commit by design. |
+| The monitor of I1 also refuses an exclusion's activation whose base is not the last activation | Stricter. The monitor of I5 is unchanged. |

@@ -23,6 +23,7 @@ constexpr std::uint32_t kTicksPerStallReport = 30;
 constexpr std::uint32_t kTicksPerHealthReport = 2;
 constexpr Duration kArrivalWindow = 5s;
 constexpr Duration kStallThreshold = 150ms;
+constexpr Duration kUsualLatency = 5ms;
 constexpr Duration kSilenceThreshold =
     60ms;  // After which a gateway reports its unanswered probes.
 constexpr Duration kSurvivorChangeDuration = 4 * kReplyDelay;
@@ -138,11 +139,11 @@ void ModelZone::report_new_stalls() {
 
 void ModelZone::report_silence() {
   const Duration silence = loop_.get_time() - cut_time_;
-  if (cut_off_count_ == 0 || silence < kSilenceThreshold || notice_.epoch() != 0) {
-    return;
-  }
+  const std::uint32_t lost_count =
+      silence < kSilenceThreshold || notice_.epoch() != 0 ? 0 : cut_off_count_;
   proto::HealthReport report;
-  for (std::uint32_t number = 0; number < cut_off_count_; number += kServersPerRack) {
+  report.set_usual_latency_ns(kUsualLatency.count());
+  for (std::uint32_t number = 0; number < lost_count; number += kServersPerRack) {
     proto::PeerLag& peer = *report.add_peers();
     peer.set_server(std::to_underlying(make_node_id(Role::kStorage, number)));
     peer.set_lag_ns(silence.count());

@@ -140,6 +140,7 @@ void run_benchmark(const Options& options) {
         [&] { loop->start_timer(kElectionDuration, [&store] { store.start_leadership(); }); });
   }
   store.stop_recording();
+  spdlog::info("the cut starts");
   ModelZone::Result result;
   const double start_cpu_seconds = get_thread_cpu_seconds();
   zone_loop->post([&] {
@@ -173,12 +174,14 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
                "The leader is elected 0.8 s after the cut");
   app.add_option("--min-excluded-replicas", options.min_excluded_replica_count,
                  "With fewer replicas in the cut, the leader runs every change itself");
+  bool prints_log = false;
+  app.add_flag("--log", prints_log, "Print the leader's log");
   CLI11_PARSE(app, argc, argv);
   if (options.cut_off_count + catena::kMinMemberCount > options.server_count) {
     fmt::print(stderr, "--cut-off={} must leave at least {} of --servers={}\n",
                options.cut_off_count, catena::kMinMemberCount, options.server_count);
     return 2;
   }
-  spdlog::set_level(spdlog::level::warn);
+  spdlog::set_level(prints_log ? spdlog::level::info : spdlog::level::warn);
   catena::config::run_benchmark(options);
 }

@@ -1,0 +1,269 @@
+// Exclusions: the survivors of a fault change their chains without the leader.
+
+#include <algorithm>
+
+#include "sim/checks/message_body.h"
+#include "sim/cluster/scenario_fixture.h"
+#include "wire/chain.pb.h"
+
+namespace catena::sim {
+namespace {
+
+using ::testing::WithParamInterface;
+
+constexpr unsigned kHead = 0b001;
+constexpr unsigned kHeadAndTail = 0b101;
+
+class ExclusionTest : public ScenarioTest {
+ protected:
+  void start_chain(Format format = kMaxFormat) {
+    chain_ = start_with_volume({.server_count = 5,
+                                .rack_count = 5,
+                                .min_excluded_replica_count = 1,
+                                .initial_format = format});
+    world_.run_for(3s);  // Until the stamps are committed.
+  }
+
+  // `members` has one bit for each index in the chain.
+  void cut_off(unsigned members) {
+    for (std::size_t index = 0; index < chain_.size(); ++index) {
+      const bool is_cut_off = ((members >> index) & 1U) != 0;
+      (is_cut_off ? excluded_ : survivors_).push_back(chain_[index]);
+      if (is_cut_off) {
+        cluster_->get_network().isolate(chain_[index]);
+      }
+    }
+  }
+
+  void wait_for_notice() {
+    wait_for_message(
+        [](const Message& message) { return message.type == MessageType::kExclusionNotice; });
+  }
+
+  // Leaves the successor unknown to the config service, which is down afterwards.
+  void write_in_successor() {
+    wait_for_notice();
+    world_.run_for(5ms);
+    stop_config_service();
+    get_guest().write(kFirstBlock);
+    workload_->wait_until_idle("a write without the config service", 2s);
+  }
+
+  void stop_nodes(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) {
+      cluster_->stop_node(node, StopMode::kPowerLoss);
+    }
+  }
+
+  void replace_survivors_with_excluded_members() {
+    stop_nodes(survivors_);
+    cluster_->get_network().heal();
+    start_config_service();
+  }
+
+  Status execute_request(const std::string& text) {
+    const auto result = execute_admin_request(*cluster_, parse_admin_request(text));
+    return result ? Status() : std::unexpected(result.error());
+  }
+
+  const proto::Volume& get_record() { return cluster_->get_metadata().find_volume(1)->volume(); }
+  bool has_exclusion() { return cluster_->get_metadata().get_exclusion().epoch() != 0; }
+
+  void expect_healing_without_loss() {
+    cluster_->get_network().heal();
+    start_servers();
+    check_healing();
+    EXPECT_FALSE(get_record().has_data_loss());
+    EXPECT_TRUE(world_.run_until([&] { return !has_exclusion(); }, 2s));
+  }
+
+  std::vector<NodeId> chain_;
+  std::vector<NodeId> excluded_;
+  std::vector<NodeId> survivors_;
+};
+
+// The parameter is the argument of cut_off.
+class SurvivorTest : public ExclusionTest, public WithParamInterface<unsigned> {};
+
+TEST_P(SurvivorTest, ChainResumesWithoutACommandForTheVolume) {
+  start_chain();
+  cut_off(GetParam());
+  get_guest().queue_operations(20);
+  int command_count = 0;
+  cluster_->set_message_observer([&](const Message& message) {
+    if (message.type == MessageType::kServerCommands) {
+      const auto commands = parse_body<proto::ServerCommands>(message);
+      command_count += commands.seals_size() + commands.prepares_size();
+    }
+  });
+  workload_->wait_until_idle("I/O in the cut", 2s);
+  world_.run_for(2s);
+  cluster_->set_message_observer(nullptr);
+  EXPECT_EQ(command_count, 0);
+  EXPECT_FALSE(has_exclusion());
+  ASSERT_EQ(get_chain().size(), 2);
+  EXPECT_EQ(get_chain().front(), survivors_.front());
+  EXPECT_EQ(get_record().members(1).is_temporary(), survivors_.size() == 1);
+  expect_healing_without_loss();
+}
+
+TEST_P(SurvivorTest, NewLeaderAdoptsTheSuccessor) {
+  start_chain();
+  cut_off(GetParam());
+  write_in_successor();
+  const Epoch epoch = cluster_->get_metadata().get_exclusion().epoch();
+  start_config_service();
+  ASSERT_TRUE(world_.run_until([&] { return !has_exclusion(); }, 30s));
+  EXPECT_EQ(get_record().epoch(), epoch);
+  expect_healing_without_loss();
+}
+
+TEST_P(SurvivorTest, ExcludedMembersAreNoWitnessesWhileTheSuccessorIsOpen) {
+  start_chain();
+  cut_off(GetParam());
+  write_in_successor();
+  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+    if (std::ranges::count(chain_, server) == 0) {
+      cluster_->stop_node(server, StopMode::kPowerLoss);
+    }
+  }
+  replace_survivors_with_excluded_members();
+  const Epoch epoch = get_record().epoch();
+  expect_read_to_wait(20s);
+  EXPECT_EQ(get_record().epoch(), epoch);
+  expect_healing_without_loss();
+}
+
+TEST_P(SurvivorTest, IdleVolumeKeepsItsMembers) {
+  start_chain();
+  cut_off(GetParam());
+  wait_for_notice();
+  ASSERT_TRUE(world_.run_until([&] { return !has_exclusion(); }, 2s));
+  EXPECT_EQ(get_chain(), chain_);
+  stop_nodes(survivors_);
+  cluster_->get_network().heal();
+  complete_write(kFirstBlock);
+  expect_healing_without_loss();
+}
+
+TEST_P(SurvivorTest, RestartedSurvivorsProveThatNoSuccessorHasServed) {
+  start_chain();
+  cut_off(GetParam());
+  wait_for_notice();
+  stop_servers();
+  cluster_->get_network().heal();
+  start_servers();
+  complete_write(kFirstBlock);
+  expect_healing_without_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachCut, SurvivorTest, ::testing::Range(1U, 7U));
+
+enum class StepFault : std::uint8_t { kSender, kReceiver, kAllServers, kElection, kHeal, kCount };
+
+// The argument of cut_off, the number of steps and replies that precede the fault, and the fault.
+class ExclusionStepTest : public ExclusionTest,
+                          public WithParamInterface<std::tuple<unsigned, int, int>> {};
+
+TEST_P(ExclusionStepTest, FaultLosesNoWrite) {
+  auto [members, remaining_count, fault] = GetParam();
+  start_chain();
+  cut_off(members);
+  get_guest().queue_operations(20);
+  Message last_message;
+  wait_for_message([&](const Message& message) {
+    last_message = message;
+    return (message.type == MessageType::kChangeRequest ||
+            message.type == MessageType::kChangeReply) &&
+           --remaining_count == 0;
+  });
+  ASSERT_TRUE(has_exclusion());
+  switch (static_cast<StepFault>(fault)) {
+    case StepFault::kSender:
+      stop_nodes({last_message.sender});
+      break;
+    case StepFault::kReceiver:
+      stop_nodes({last_message.receiver});
+      break;
+    case StepFault::kAllServers:
+      stop_servers();
+      break;
+    case StepFault::kElection:
+      cluster_->get_metadata_cluster().depose_leader();
+      break;
+    default:
+      break;
+  }
+  cluster_->get_network().heal();
+  world_.run_for(10s);
+  expect_healing_without_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    EachStep, ExclusionStepTest,
+    ::testing::Combine(::testing::Values(kHead, kHeadAndTail), ::testing::Range(1, 9),
+                       ::testing::Range(0, static_cast<int>(StepFault::kCount))));
+
+TEST_F(ExclusionTest, GivingUpAnOpenSuccessorNeedsAcceptLoss) {
+  start_chain();
+  cut_off(kHead);
+  write_in_successor();
+  replace_survivors_with_excluded_members();
+  expect_read_to_wait(10s);
+  const auto explanation =
+      execute_admin_request(*cluster_, parse_admin_request("explain_volume { name: 'v1' }"));
+  EXPECT_TRUE(explanation->explanation().reason().contains("may have continued"))
+      << explanation->DebugString();
+  const std::string fields = fmt::format("name: 'v1' server: '{}'", excluded_.front());
+  const Status status = execute_request(fmt::format("confirm_witness {{ {} }}", fields));
+  ASSERT_FALSE(status);
+  EXPECT_TRUE(status.error().message.contains("--accept-loss")) << status.error().message;
+
+  cluster_->stop_node(kFirstGateway, StopMode::kPowerLoss);
+  cluster_->get_monitor().discard_history(1);
+  EXPECT_TRUE(execute_request(fmt::format("confirm_witness {{ {} accept_loss: true }}", fields)));
+  EXPECT_TRUE(get_record().has_data_loss());
+  EXPECT_TRUE(world_.run_until([&] { return !has_exclusion(); }, 2s));
+}
+
+TEST_F(ExclusionTest, ExcludedServerCanBeRemovedAtOnce) {
+  start_chain();
+  cut_off(kHead);
+  get_guest().write(kFirstBlock);
+  wait_for_notice();
+  cluster_->stop_node(excluded_.front(), StopMode::kPowerLoss);
+  cluster_->get_node(excluded_.front()).is_decommissioned = true;
+  const Status status =
+      execute_request(fmt::format("remove_server {{ server: '{}' }}", excluded_.front()));
+  EXPECT_TRUE(status) << status.error().message;
+  expect_healing_without_loss();
+}
+
+TEST_F(ExclusionTest, MemberThatOnlyTheLeaderCannotHearStays) {
+  start_chain();
+  for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
+    cluster_->get_network().partition(node, chain_.front());
+  }
+  wait_for_notice();
+  get_guest().queue_operations(50);
+  workload_->wait_until_idle("I/O in an exclusion");
+  world_.run_for(3s);
+  EXPECT_EQ(get_chain(), chain_);
+}
+
+TEST_F(ExclusionTest, ClosedFormatGateLeavesTheChangeToTheLeader) {
+  start_chain(Format::k2);
+  cut_off(kHead);
+  bool has_notice = false;
+  cluster_->set_message_observer([&](const Message& message) {
+    has_notice |= message.type == MessageType::kExclusionNotice || has_exclusion();
+  });
+  complete_write(kFirstBlock);
+  world_.run_for(3s);
+  cluster_->set_message_observer(nullptr);
+  EXPECT_FALSE(has_notice);
+  EXPECT_EQ(get_chain(), survivors_);
+}
+
+}  // namespace
+}  // namespace catena::sim

@@ -1,14 +1,15 @@
-#include "nbd/memory_budget.h"
+#include "front_end/memory_budget.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "nbd/protocol.h"
 #include "sim/runtime/world.h"
 
-namespace catena::nbd {
+namespace catena {
 namespace {
+
+constexpr std::size_t kMaxPayloadSize = 32 * kMiB;  // That of NBD.
 
 // A connection that reserves its queued requests in order.
 class Client final : public MemoryBudget::GrantHandler {
@@ -166,4 +167,4 @@ TEST_F(MemoryBudgetTest, ConnectionLimitsSpareFirstConnectionsAndOtherTenants) {
 }
 
 }  // namespace
-}  // namespace catena::nbd
+}  // namespace catena

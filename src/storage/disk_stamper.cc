@@ -14,6 +14,7 @@ DiskStamper::DiskStamper(Store& store, Host& host, proto::DiskStamp stored_stamp
 
 void DiskStamper::handle_offer(const proto::StampOffer& offer, std::uint64_t change_count) {
   const std::uint64_t recorded_value = offer.recorded().value();
+  has_missed_stamp_ |= stamp_.value() < recorded_value;
   if (const proto::Freshness verdict = check_stamp(stamp_.value(), offer.recorded());
       is_less_fresh(verdict, verdict_)) {
     if (verdict == proto::STALE) {

@@ -32,9 +32,10 @@ class DiskStamper {
   [[nodiscard]] const proto::DiskStamp* find_echo() const {
     return has_stamped_ ? &stamp_ : nullptr;
   }
-  // Returns whether no offer so far has found the disk stale, nor one of this process unknown.
-  [[nodiscard]] bool has_stayed_fresh() const {
-    return verdict_ == proto::FRESH && stamp_.replaced_begin() == 0;
+  // Returns whether the disk is fresh, and no other has taken its place since the start of `term`.
+  // It then vouches even for a replica that it lacks.
+  [[nodiscard]] bool is_current_since(std::uint64_t term) const {
+    return verdict_ == proto::FRESH && !has_missed_stamp_ && !is_replaced_since(stamp_, term);
   }
 
  private:
@@ -46,6 +47,7 @@ class DiskStamper {
   proto::Freshness verdict_ = proto::FRESH;
   std::uint64_t stamped_change_count_ = 0;
   bool has_stamped_ = false;
+  bool has_missed_stamp_ = false;  // An offer has recorded a higher one than the disk had.
   bool is_stamping_ = false;
   Lifetime lifetime_;
 };

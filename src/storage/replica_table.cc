@@ -161,8 +161,8 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
   if (commands.has_exclusion()) {
     exclusion_.handle_notice(commands.term(), commands.exclusion());
   }
-  if (commands.closed_exclusion_epoch() != 0) {
-    exclusion_.close_exclusion(commands.closed_exclusion_epoch(), stamper_->has_stayed_fresh());
+  if (const Epoch epoch = commands.closed_exclusion_epoch(); epoch != 0) {
+    exclusion_.close_exclusion(epoch, stamper_->is_current_since(epoch / kEpochsPerTerm));
   }
   for (const proto::Grant& grant : commands.grants()) {
     handle_grant(grant);

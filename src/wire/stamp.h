@@ -13,6 +13,11 @@ constexpr std::uint64_t make_stamp_value(std::uint64_t term, std::uint32_t tick)
 
 constexpr std::uint64_t get_stamp_term(std::uint64_t value) { return value >> 32U; }
 
+// Returns whether the disk with `stamp` has taken the place of another in `term` or a later one.
+inline bool is_replaced_since(const proto::DiskStamp& stamp, std::uint64_t term) {
+  return stamp.replaced_end() != 0 && get_stamp_term(stamp.replaced_end()) >= term;
+}
+
 // Returns the verdict on a disk that holds the stamp `value`.
 inline proto::Freshness check_stamp(std::uint64_t value, const proto::DiskStamp& recorded) {
   if (recorded.value() == 0) {

@@ -7,6 +7,8 @@
 
 namespace catena {
 
+// An epoch is its leader's term times this, plus a counter.
+inline constexpr Epoch kEpochsPerTerm = 1'000'000;
 // DeleteOrder.epoch for a replica of a deleted volume.
 inline constexpr Epoch kDeletedVolumeEpoch = std::numeric_limits<Epoch>::max();
 

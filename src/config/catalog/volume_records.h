@@ -10,9 +10,6 @@
 
 namespace catena::config {
 
-// An epoch is its leader's term times this, plus a counter.
-inline constexpr Epoch kEpochsPerTerm = 1'000'000;
-
 // Returns them in ascending order.
 std::vector<VolumeId> list_volume_ids(const MetadataState& state);
 

@@ -61,10 +61,12 @@ bool has_fresh_report(const ChainTable& chains, const VolumeState& volume, NodeI
   if (replica == nullptr || replica->prepared_epoch == 0) {
     return participant.is_disk_fresh;
   }
-  // Only a member has been activated, which its replica's freshness refers to.
-  return !replica->has_dropped_records &&
-         (participant.is_disk_fresh || (replica->freshness == proto::FRESH &&
-                                        find_member(volume.record.volume(), server) != nullptr));
+  // A replica's own freshness counts only for a witness of the last active epoch.
+  const proto::Volume& record = volume.record.volume();
+  const bool is_fresh_witness = replica->freshness == proto::FRESH &&
+                                replica->prepared_epoch >= record.epoch() &&
+                                find_member(record, server) != nullptr;
+  return !replica->has_dropped_records && (participant.is_disk_fresh || is_fresh_witness);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "wire/exclusion.h"
 #include "wire/grant.h"
+#include "wire/stamp.h"
 
 namespace catena::config {
 namespace {
@@ -85,6 +86,13 @@ proto::ExclusionRecord make_exclusion_record(const ChainTable& chains, Epoch epo
   std::vector<const ServerState*> candidates;
   if (chains.catalog.get_settings().is_temporary_member_enabled) {
     std::ranges::copy_if(servers, std::back_inserter(candidates), can_be_temporary_member);
+  }
+  // After a restart, such a server could not prove that it has never had a replica.
+  for (const auto& entry : chains.catalog.committed.get_stamps().entries()) {
+    if (is_replaced_since(entry.stamp(), chains.catalog.term)) {
+      std::erase_if(candidates,
+                    [&](const auto* server) { return server->id == NodeId{entry.server()}; });
+    }
   }
   proto::ExclusionRecord record;
   record.set_epoch(epoch);

@@ -52,10 +52,10 @@ void ChainController::handle_volume_commit(VolumeId id) {
 }
 
 void ChainController::handle_server_change(const ServerState& server) {
-  chains_.publish_server(server);
   if (exclusions_.handle_server_change(server)) {
     return;
   }
+  chains_.publish_server(server);
   const bool is_available = is_commandable(server);
   for_each_prefetched(chains_.get_inventory(server.id).volumes, std::identity(),
                       make_prefetcher(chains_, PrefetchPurpose::kQueueing), [&](VolumeId id) {

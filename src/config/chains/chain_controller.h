@@ -30,7 +30,11 @@ class ChainController {
     exclusions_.stop();
   }
   // Starts the background changes, copies and deletions that the recovery scheduler allows.
-  void run_scheduler() { recovery_.run_scheduler(); }
+  void run_scheduler() {
+    if (!exclusions_.is_scheduler_outdated()) {
+      recovery_.run_scheduler();
+    }
+  }
   // Passes on the bandwidth of the grants that have ended.
   void schedule_reassignment() { recovery_.schedule_reassignment(); }
 

@@ -19,7 +19,8 @@ constexpr Duration kStepInterval = 10ms;
 constexpr Duration kReportResendInterval = 500ms;
 // The statuses of the other members arrive within this time, so none has to be requested.
 constexpr Duration kAdoptionDelay = 20ms;
-constexpr std::size_t kMaxAdoptionCount = 256;  // Per loop iteration; a few milliseconds.
+constexpr std::size_t kMaxAdoptionCount = 256;           // Per loop iteration; a few milliseconds.
+constexpr std::size_t kMaxPublishedReplicaCount = 4096;  // The same.
 // In failure timeouts. An exclusion stays open beyond the first while the leader lags behind the
 // survivors, since it could not change the remaining chains at their rate either.
 constexpr int kMaxOpenFactor = 8;
@@ -67,6 +68,8 @@ bool ExclusionController::handle_server_change(const ServerState& server) {
     return false;
   }
   postponed_servers_.push_back(server.id);
+  unpublished_servers_.push_back(server.id);
+  chains_.queue.stop();
   return true;
 }
 
@@ -111,6 +114,14 @@ void ExclusionController::schedule_step(Duration delay) {
 
 void ExclusionController::run_step() {
   try_open_exclusion();
+  if (is_scheduler_outdated()) {
+    const bool is_announced = closing_time_ != kNever;
+    if (is_announced) {
+      publish_servers();
+    }
+    schedule_step(is_announced ? 0ns : kStepInterval);
+    return;
+  }
   adopt_decisions();
   const TimePoint now = chains_.get_time();
   const auto& decided = exclusion_.decided_volumes;
@@ -191,6 +202,18 @@ void ExclusionController::load_record() {
     exclusion_.participants[NodeId{participant.server()}] = {
         .record = participant,
         .progress = participant.is_closed() ? Progress::kClosed : Progress::kOpen};
+  }
+}
+
+// The scheduler visits every replica of such a server.
+void ExclusionController::publish_servers() {
+  for (std::size_t count = 0; count < kMaxPublishedReplicaCount && is_scheduler_outdated();
+       unpublished_servers_.pop_back()) {
+    chains_.publish_server(chains_.get_server(unpublished_servers_.back()));
+    count += chains_.get_inventory(unpublished_servers_.back()).volumes.size();
+  }
+  if (!is_scheduler_outdated()) {
+    chains_.queue.start();
   }
 }
 

@@ -20,8 +20,11 @@ class ExclusionController {
 
   // See HealthListener.
   void handle_outage(std::span<const NodeId> servers, bool is_confirmed);
-  // Returns true if the volumes of `server` need no evaluation until the exclusion is closed.
+  // Returns true if it takes over the change of an excluded `server`: it tells the scheduler after
+  // the notices, and has the server's volumes evaluated after the closure.
   bool handle_server_change(const ServerState& server);
+  // Returns whether the scheduler has yet to learn of an excluded server, and must not plan.
+  [[nodiscard]] bool is_scheduler_outdated() const { return !unpublished_servers_.empty(); }
   // The statuses that came with `report` have been applied.
   void handle_report(const ServerState& server, const proto::ExclusionReport& report);
 
@@ -37,6 +40,7 @@ class ExclusionController {
   [[nodiscard]] bool can_open_exclusion() const;
   void try_open_exclusion();
   void load_record();
+  void publish_servers();
   void adopt_decisions();
   // Returns whether a reachable participant has yet to report.
   bool request_reports();
@@ -53,6 +57,7 @@ class ExclusionController {
   bool is_committing_ = false;  // A second write could overtake the adoptions before it.
   TimePoint closing_time_ = kDistantPast;
   std::vector<NodeId> postponed_servers_;
+  std::vector<NodeId> unpublished_servers_;  // The volume queue is stopped while there are any.
   int resolved_count_ = 0;  // The first participants, which have no open successor.
   Timer timer_;
 };

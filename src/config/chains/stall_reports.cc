@@ -13,22 +13,41 @@ constexpr Duration kMaxLinkDelay = 1min;
 constexpr Duration kAvoidanceDuration = 3s;
 constexpr Duration kStallEvaluationInterval = 200ms;
 constexpr double kRepeatedEvaluationsPerSecond = 5000;
+// A gateway repeats a report of a shorter stall, even while the leader has a backlog.
+constexpr Duration kEarlyStallAge = 400ms;
+constexpr double kEarlyReportsPerSecond = 5000;
+constexpr double kEarlyReportBurst = 2048;
 
 }  // namespace
 
 StallReports::StallReports(ChainTable& chains)
     : chains_(chains),
       evaluation_tokens_(kRepeatedEvaluationsPerSecond, kRepeatedEvaluationsPerSecond / 4,
-                         chains.get_time()) {}
+                         chains.get_time()),
+      early_report_tokens_(kEarlyReportsPerSecond, kEarlyReportBurst, chains.get_time()) {
+  early_report_tokens_.fill();
+}
 
 void StallReports::handle_reports(NodeId reporter, const StalledVolumes& reports) {
-  for_each_prefetched(reports, &proto::StalledVolume::volume_id,
+  std::vector<const proto::StalledVolume*> admitted;
+  for (const proto::StalledVolume& report : reports) {
+    if (admit_report(report)) {
+      admitted.push_back(&report);
+    }
+  }
+  for_each_prefetched(admitted, &proto::StalledVolume::volume_id,
                       make_prefetcher(chains_, PrefetchPurpose::kStallReport),
-                      [&](const proto::StalledVolume& report) {
-                        if (VolumeState* volume = chains_.find_volume(report.volume_id())) {
-                          handle_report(reporter, *volume, report);
+                      [&](const proto::StalledVolume* report) {
+                        if (VolumeState* volume = chains_.find_volume(report->volume_id())) {
+                          handle_report(reporter, *volume, *report);
                         }
                       });
+}
+
+// The first reports of a mass outage would delay its verdict, which makes them obsolete.
+bool StallReports::admit_report(const proto::StalledVolume& report) {
+  return Duration(report.stalled_ns()) >= kEarlyStallAge || !report.unreachable_servers().empty() ||
+         early_report_tokens_.try_consume(1, chains_.get_time());
 }
 
 void StallReports::handle_report(NodeId reporter, VolumeState& volume,

@@ -18,10 +18,12 @@ class StallReports {
 
  private:
   bool admit_evaluation(const VolumeState& volume, TimePoint now);
+  bool admit_report(const proto::StalledVolume& report);
   void report_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
 
   ChainTable& chains_;
   TokenBucket evaluation_tokens_;
+  TokenBucket early_report_tokens_;
 };
 
 // Keeps `server` out of the urgent chain changes of `volume` for a few seconds.

@@ -187,3 +187,8 @@ The author of the outage verdict, who wrote none of this change, reviewed it.
 |---|---|
 | `wait_until_dropped` in `operator_rollback.cc` demanded the drop in the committed record as soon as a read had finished. It now waits for it while an exclusion exists, for up to 5 s | As strict without an exclusion. With one it still demands the committed drop by the closure, and service before that. A successor serves before its commit by design. |
 | The monitor of I1 also refuses an exclusion's activation whose base is not the last activation | Stricter. The monitor of I5 is unchanged. |
+## The advice after a power loss
+
+| Change | Verdict |
+|---|---|
+| Two tests of `rollback_test.cc` and one of `test_old_disks.py` expect the advice `server skip` instead of `server remove` | The product's advice has changed. They still compare the whole command, and their assertions on the removal are unchanged. |

@@ -19,11 +19,13 @@ constexpr Duration kStepInterval = 10ms;
 constexpr Duration kReportResendInterval = 500ms;
 // The statuses of the other members arrive within this time, so none has to be requested.
 constexpr Duration kAdoptionDelay = 20ms;
-constexpr std::size_t kMaxAdoptionCount = 256;           // Per loop iteration; a few milliseconds.
-constexpr std::size_t kMaxPublishedReplicaCount = 4096;  // The same.
-// In failure timeouts. An exclusion stays open beyond the first while the leader lags behind the
-// survivors, since it could not change the remaining chains at their rate either.
+constexpr std::size_t kMaxAdoptionCount = 256;  // Per loop iteration; a few milliseconds.
+constexpr std::size_t kMaxReplicaCount = 4096;  // The same.
+// After one failure timeout, an exclusion stays open for up to this many more while the survivors
+// decide more changes per second than the leader would run promptly.
 constexpr int kMaxOpenFactor = 8;
+constexpr double kMaxLeaderChangeRate = 2000;
+constexpr Duration kRateInterval = 100ms;
 
 }  // namespace
 
@@ -65,6 +67,7 @@ bool ExclusionController::handle_server_change(const ServerState& server) {
   if (exclusion_.participants.contains(server.id)) {
     count_probe("config.exclusion_lost_participant");
     closing_time_ = chains_.get_time();
+    is_closing_ = true;
     return false;
   }
   postponed_servers_.push_back(server.id);
@@ -89,8 +92,14 @@ void ExclusionController::handle_report(const ServerState& server,
       has_every_decision = false;
     }
   }
-  if (!has_every_decision) {
+  if (!has_every_decision || !is_started_) {
     return;
+  }
+  const auto& inventory = chains_.get_inventory(server.id).volumes;
+  std::vector<VolumeId> ids(inventory.begin(), inventory.end());
+  ids.insert(ids.end(), report.activated_volume_ids().begin(), report.activated_volume_ids().end());
+  for (const VolumeId id : ids) {
+    adopt_decision(id);
   }
   Exclusion::Participant& participant = entry->second;
   if (server.heartbeat.incarnation() == participant.record.incarnation()) {
@@ -124,27 +133,61 @@ void ExclusionController::run_step() {
   }
   adopt_decisions();
   const TimePoint now = chains_.get_time();
+  if (exclusion_.epoch != 0 && now >= closing_time_) {
+    is_closing_ = is_closing_ || !is_closure_postponed();
+    commit_closures();
+    if (is_closing_) {
+      advance_closure();
+    }
+  }
   const auto& decided = exclusion_.decided_volumes;
   const bool is_lagging = !decided.empty() && now - decided.front().first >= kAdoptionDelay;
-  const bool is_postponed =
-      is_lagging && now < closing_time_ + (kMaxOpenFactor * chains_.options.failure_timeout);
-  if (exclusion_.epoch != 0 && now >= closing_time_ && !is_postponed) {
-    const bool is_report_expected = request_reports();
-    if (decided.empty() && !is_committing_) {
-      commit_closures();
-    }
-    if (!is_report_expected && decided.empty() && !is_committing_) {
-      for (const NodeId server : std::exchange(postponed_servers_, {})) {
-        for (const VolumeId id : chains_.get_inventory(server).volumes) {
-          chains_.queue.push(chains_.get_volume(id));
-        }
-      }
-      if (!has_open_successor()) {
-        erase_exclusion();
+  schedule_step(is_lagging ? 0ns : kStepInterval);
+}
+
+bool ExclusionController::is_closure_postponed() {
+  const TimePoint now = chains_.get_time();
+  if (now - rate_check_time_ < kRateInterval) {
+    return true;
+  }
+  const double rate = static_cast<double>(std::exchange(recent_adoption_count_, 0)) /
+                      to_seconds(now - std::exchange(rate_check_time_, now));
+  request_urgent_reports();
+  return rate > kMaxLeaderChangeRate &&
+         now < closing_time_ + (kMaxOpenFactor * chains_.options.failure_timeout);
+}
+
+// The survivors have failed to change a chain that still stalls.
+void ExclusionController::request_urgent_reports() {
+  for (const VolumeId id : exclusion_.waiting_volumes) {
+    if (const VolumeState* volume = chains_.find_volume(id);
+        volume != nullptr && !volume->decision && is_stalled(*volume, chains_.get_time()) &&
+        volume->stall.report_time + kRateInterval >= closing_time_) {
+      for (const NodeId server : list_open_successor(chains_, *volume)) {
+        request_report(server);
       }
     }
   }
-  schedule_step(is_lagging ? 0ns : kStepInterval);
+}
+
+void ExclusionController::advance_closure() {
+  bool is_report_expected = false;
+  for (const proto::ExclusionRecord::Participant& entry : record_.participants()) {
+    is_report_expected |= request_report(NodeId{entry.server()});
+  }
+  if (is_report_expected || is_committing_ || !exclusion_.decided_volumes.empty()) {
+    return;
+  }
+  for (std::size_t count = 0; count < kMaxReplicaCount && !postponed_servers_.empty();
+       postponed_servers_.pop_back()) {
+    for (const VolumeId id : chains_.get_inventory(postponed_servers_.back()).volumes) {
+      chains_.queue.push(chains_.get_volume(id));
+      ++count;
+    }
+  }
+  if (postponed_servers_.empty() && !has_open_successor()) {
+    erase_exclusion();
+  }
 }
 
 // An unknown server would be omitted although it works. Without its stamp, a participant that
@@ -178,6 +221,9 @@ void ExclusionController::try_open_exclusion() {
                record_.participants_size(), chains_.health.get_servers().size());
   load_record();
   closing_time_ = kNever;
+  is_closing_ = false;
+  rate_check_time_ = chains_.get_time();
+  recent_adoption_count_ = 0;
   is_committing_ = true;
   chains_.get_mutable_catalog().write_exclusion(record_);
   chains_.get_mutable_catalog().call_after_commit([this, is_confirmed] {
@@ -207,7 +253,7 @@ void ExclusionController::load_record() {
 
 // The scheduler visits every replica of such a server.
 void ExclusionController::publish_servers() {
-  for (std::size_t count = 0; count < kMaxPublishedReplicaCount && is_scheduler_outdated();
+  for (std::size_t count = 0; count < kMaxReplicaCount && is_scheduler_outdated();
        unpublished_servers_.pop_back()) {
     chains_.publish_server(chains_.get_server(unpublished_servers_.back()));
     count += chains_.get_inventory(unpublished_servers_.back()).volumes.size();
@@ -226,37 +272,38 @@ void ExclusionController::adopt_decisions() {
     ids.push_back(decided.front().second);
   }
   for_each_prefetched(ids, std::identity(), make_prefetcher(chains_, PrefetchPurpose::kEvaluation),
-                      [this](VolumeId id) {
-                        if (VolumeState* volume = chains_.find_volume(id);
-                            volume != nullptr && volume->decision) {
-                          evaluate_volume(chains_, *volume);
-                        }
-                      });
+                      [this](VolumeId id) { adopt_decision(id); });
+  recent_adoption_count_ += ids.size();
 }
 
-bool ExclusionController::request_reports() {
-  const TimePoint now = chains_.get_time();
-  bool is_report_expected = false;
-  proto::ServerCommands command;
-  command.set_closed_exclusion_epoch(exclusion_.epoch);
-  for (const proto::ExclusionRecord::Participant& entry : record_.participants()) {
-    const ServerState& server = chains_.get_server(NodeId{entry.server()});
-    Exclusion::Participant& participant = exclusion_.participants.at(server.id);
-    if (participant.progress != Progress::kOpen || !is_commandable(server) ||
-        participant.restarted_incarnation == server.heartbeat.incarnation()) {
-      continue;
-    }
-    is_report_expected = true;
-    if (now - participant.command_time >= kReportResendInterval) {
-      participant.command_time = now;
-      chains_.get_actions().queue_commands(server.id, command);
-    }
+void ExclusionController::adopt_decision(VolumeId id) {
+  if (VolumeState* volume = chains_.find_volume(id); volume != nullptr && volume->decision) {
+    evaluate_volume(chains_, *volume);
   }
-  return is_report_expected;
 }
 
-// Every reported decision is queued for a commit by now, so none is committed later than this.
+bool ExclusionController::request_report(NodeId id) {
+  const ServerState& server = chains_.get_server(id);
+  Exclusion::Participant& participant = exclusion_.participants.at(id);
+  if (participant.progress != Progress::kOpen || !is_commandable(server) ||
+      participant.restarted_incarnation == server.heartbeat.incarnation()) {
+    return false;
+  }
+  if (const TimePoint now = chains_.get_time();
+      now - participant.command_time >= kReportResendInterval) {
+    participant.command_time = now;
+    proto::ServerCommands command;
+    command.set_closed_exclusion_epoch(exclusion_.epoch);
+    chains_.get_actions().queue_commands(id, command);
+  }
+  return true;
+}
+
+// The decisions of a server that has reported are queued, so none is committed later than this.
 void ExclusionController::commit_closures() {
+  if (is_committing_) {
+    return;
+  }
   std::vector<NodeId> servers;
   for (proto::ExclusionRecord::Participant& entry : *record_.mutable_participants()) {
     if (Progress& progress = exclusion_.participants.at(NodeId{entry.server()}).progress;

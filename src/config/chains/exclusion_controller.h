@@ -42,8 +42,13 @@ class ExclusionController {
   void load_record();
   void publish_servers();
   void adopt_decisions();
-  // Returns whether a reachable participant has yet to report.
-  bool request_reports();
+  void adopt_decision(VolumeId id);
+  // Returns whether the survivors still change chains faster than the leader should.
+  bool is_closure_postponed();
+  // Returns whether `server` is reachable and has yet to report.
+  bool request_report(NodeId server);
+  void request_urgent_reports();
+  void advance_closure();
   void commit_closures();
   void evaluate_waiting_volumes();
   [[nodiscard]] bool has_open_successor();
@@ -56,6 +61,9 @@ class ExclusionController {
   proto::ExclusionRecord record_;
   bool is_committing_ = false;  // A second write could overtake the adoptions before it.
   TimePoint closing_time_ = kDistantPast;
+  bool is_closing_ = true;  // Every participant is asked for its report.
+  TimePoint rate_check_time_ = kDistantPast;
+  std::uint64_t recent_adoption_count_ = 0;  // Since then.
   std::vector<NodeId> postponed_servers_;
   std::vector<NodeId> unpublished_servers_;  // The volume queue is stopped while there are any.
   int resolved_count_ = 0;  // The first participants, which have no open successor.

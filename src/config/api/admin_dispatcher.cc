@@ -4,13 +4,20 @@
 #include "config/api/admin_exports.h"
 #include "config/api/admin_servers.h"
 #include "config/api/admin_tenants.h"
+#include "config/api/admin_tokens.h"
 #include "config/api/admin_volumes.h"
+#include "config/api/authorization.h"
 #include "config/api/incomplete_volumes.h"
+#include "config/api/metadata_restore.h"
 #include "config/api/revocation_delivery.h"
+#include "config/api/revocation_guard.h"
 #include "config/api/server_skip.h"
+#include "config/api/volume_renaming.h"
+#include "config/catalog/tokens.h"
 #include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
 #include "config/status/admin_top.h"
+#include "config/status/credential_clients.h"
 
 namespace catena::config {
 namespace {
@@ -45,6 +52,10 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
   } else if (Status status = admit_change(); !status) {
     callback(std::unexpected(std::move(status.error())));
   } else if (request.has_get_write_position()) {
+    if (Status scope = check_tenant_scope(context_.catalog, request); !scope) {
+      callback(std::unexpected(std::move(scope.error())));
+      return;
+    }
     run_operation(context_.chains.start_write_position_query(request.get_write_position()),
                   std::move(callback));
   } else {
@@ -74,8 +85,13 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
     case admin::Request::kListTop:
       return list_top(zone_, request.list_top());
     case admin::Request::kListUsage:
-      return list_usage(zone_, &zone_.guests);
+      return list_usage(zone_, get_tenant_scope(zone_.committed, request), &zone_.guests);
+    case admin::Request::kListCredentials:
+      return list_credentials(zone_.committed, get_tenant_scope(zone_.committed, request),
+                              &zone_.guests);
     case admin::Request::kListTenants:
+    case admin::Request::kListTokens:
+    case admin::Request::kGetBackup:
     case admin::Request::kGetSettings:
       return answer_from_committed_state(zone_, request);
     case admin::Request::kGetStatus:
@@ -113,6 +129,8 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
       return start_volume_update(context_, request.update_volume());
     case admin::Request::kDeleteVolume:
       return start_volume_deletion(context_, request.delete_volume());
+    case admin::Request::kRenameVolume:
+      return start_volume_renaming(context_, request.rename_volume());
     case admin::Request::kHandOverVolume:
       return start_volume_handover(context_, request.hand_over_volume());
     case admin::Request::kAttachVolume:
@@ -126,8 +144,7 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
     case admin::Request::kSalvageVolume:
       return context_.chains.start_salvage(request.salvage_volume());
     case admin::Request::kRevokeCredential:
-      return wait_for_revocation(context_, request.revoke_credential().identity(),
-                                 apply_change(request));
+      return start_revocation(context_, request.revoke_credential());
     case admin::Request::kDeleteTenant:
       return wait_for_tenant_revocations(context_, request.delete_tenant().name(),
                                          apply_change(request));
@@ -158,10 +175,14 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return delete_tenant(context_.catalog, request.delete_tenant());
     case admin::Request::kAddCredential:
       return add_credential(context_.catalog, request.add_credential());
-    case admin::Request::kRevokeCredential:
-      return revoke_credential(context_.catalog, request.revoke_credential());
     case admin::Request::kResumeCredentials:
       return resume_credentials(context_.catalog, request.resume_credentials());
+    case admin::Request::kCreateToken:
+      return create_token(context_.catalog, request.create_token());
+    case admin::Request::kRevokeToken:
+      return revoke_token(context_.catalog, request.revoke_token());
+    case admin::Request::kRestoreRecord:
+      return restore_record(context_, request.restore_record());
     case admin::Request::kSetSetting:
       return set_setting(context_, request.set_setting().key(), request.set_setting().value());
     case admin::Request::kPauseRecovery:
@@ -180,6 +201,7 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
 }
 
 void AdminDispatcher::poll_request(std::list<PendingRequest>::iterator request) {
+  former_names_.release_names();
   std::optional<AdminResult> result = request->operation();
   if (!result) {
     if (!poll_timer_.is_running()) {

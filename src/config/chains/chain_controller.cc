@@ -52,6 +52,9 @@ void ChainController::handle_volume_commit(VolumeId id) {
 }
 
 void ChainController::handle_server_change(const ServerState& server) {
+  if (exclusions_.handle_server_change(server)) {
+    return;
+  }
   chains_.publish_server(server);
   const bool is_available = is_commandable(server);
   for_each_prefetched(chains_.get_inventory(server.id).volumes, std::identity(),
@@ -87,7 +90,11 @@ void ChainController::discard_registration(NodeId server) {
 
 std::size_t ChainController::handle_reports(const ServerState& server,
                                             const proto::ServerReports& reports) {
-  return apply_reports(chains_, server, reports);
+  const std::size_t count = apply_reports(chains_, server, reports);
+  if (reports.has_exclusion()) {
+    exclusions_.handle_report(server, reports.exclusion());
+  }
+  return count + reports.exclusion().activated_volume_ids_size();
 }
 
 void ChainController::handle_lease_revocation_reply(const LeaseRevocation& revocation) {

@@ -31,6 +31,15 @@ std::string describe_incomplete_log(const VolumeState& volume) {
                      damaged->server);
 }
 
+void add_missing_successor_members(const ChainTable& chains, const VolumeState& volume,
+                                   NodeId removed_server, WitnessSurvey& survey) {
+  for (const NodeId server : list_missing_successor_members(chains, volume)) {
+    if (server != removed_server && std::ranges::count(survey.missing, server) == 0) {
+      survey.missing.push_back(server);
+    }
+  }
+}
+
 // All witnesses have restarted. `reason` is empty unless their log is known to be incomplete.
 Blocker describe_witness_wait(const proto::Volume& record, const WitnessSurvey& survey,
                               std::string reason) {
@@ -95,6 +104,11 @@ WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volu
   survey.are_missing_skipped = std::ranges::all_of(
       survey.missing, [&](NodeId server) { return is_skipped(chains.get_server(server)); });
   survey.is_proven |= fresh_witness_count != 0 && has_known_writes;
+  if (const auto limit = find_freshness_limit(chains, volume, /*awaits_missing_members=*/false)) {
+    survey.is_proven &= limit == proto::FRESH;
+    survey.may_skip &= limit == proto::FRESH;
+    add_missing_successor_members(chains, volume, removed_server, survey);
+  }
   if (may_have_moved(chains, volume)) {
     survey.is_proven = survey.may_skip = false;
     std::ranges::copy_if(chains.catalog.list_missed_servers(), std::back_inserter(survey.missing),
@@ -144,6 +158,12 @@ Blocker describe_missing_witness(const ChainTable& chains, const VolumeState& vo
     } else if (is_missing_member(participant)) {
       survey.missing.push_back(participant.server);
     }
+  }
+  if (volume.change->freshness_limit == proto::STALE) {
+    survey.is_proven = find_freshness_limit(chains, volume, false) == proto::FRESH;
+    add_missing_successor_members(chains, volume, NodeId::kNone, survey);
+    return describe_witness_wait(record, survey,
+                                 "the chain may have continued on servers that have not reported");
   }
   survey.may_skip = survey.is_proven && count_fresh_witnesses(participants, record.epoch()) >=
                                             kMinRestartedWitnessCount;

@@ -110,7 +110,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
     small_request_time_ = zone_.get_time();
   }
   if (heartbeat.hop_latency_ns() != 0) {
-    components_.chains.handle_latency_sample(Duration(heartbeat.hop_latency_ns()));
+    components_.chains.handle_latency_sample(sender, Duration(heartbeat.hop_latency_ns()));
   }
   reply.set_ungranted_bandwidth(zone_.scheduler.get_ungranted_bandwidth());
   reply.set_is_space_expected(zone_.scheduler.is_space_expected(server.id));

@@ -41,7 +41,15 @@ LeaderComponents::LeaderComponents(const ReplicaContext& context,
            chains.get_table(),
            format_gate,
            context.counters},
-      transport_(context.transport) {}
+      transport_(context.transport) {
+  chains.set_load_source([this](VolumeId id) {
+    const auto& volumes = registry.get_guests().volumes;
+    const auto entry = volumes.find(id);
+    const LoadMetrics metrics = entry != volumes.end() ? entry->second.metrics : LoadMetrics();
+    return VolumeLoad{metrics[std::to_underlying(LoadMetric::kIops)],
+                      metrics[std::to_underlying(LoadMetric::kBandwidth)]};
+  });
+}
 
 void LeaderComponents::apply_heartbeat(NodeId server, proto::Heartbeat heartbeat) {
   const ServerState& state = health.get_server(server);

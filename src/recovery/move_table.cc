@@ -86,6 +86,17 @@ PlacementRequest MoveTable::make_request(const Volume& volume, ServerIndex sourc
   return request;
 }
 
+bool MoveTable::is_movable(const Volume& volume, ServerIndex source) const {
+  return volume.is_healthy && !volume.is_changing && !volume.has_move() &&
+         volume.find_replica(source)->is_member() && !is_rate_limited(volume.id);
+}
+
+bool MoveTable::can_receive(const Server& server, const Volume& volume) const {
+  return get_move_count(server.index) < kMaxServerMoveCount &&
+         zone_.now >= server.reachability_time + kMinDestinationUptime &&
+         get_forecast_usage(server, static_cast<double>(volume.used_bytes)) <= kHighUsage;
+}
+
 bool MoveTable::is_rate_limited(VolumeId id) const {
   const auto entry = rate_limit_times_.find(id);
   return entry != rate_limit_times_.end() &&

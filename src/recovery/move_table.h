@@ -11,6 +11,11 @@
 
 namespace catena::recovery {
 
+inline constexpr std::size_t kMaxMoveCount = 256;
+inline constexpr std::size_t kMaxServerMoveCount = 8;
+// No replica moves to a server that has returned more recently.
+inline constexpr Duration kMinDestinationUptime = 10s;
+
 // Starts moves, by setting Replica::move, and knows the effect that Server does not show yet. The
 // planner treats a moving replica like one on a draining server.
 class MoveTable {
@@ -24,6 +29,12 @@ class MoveTable {
 
   // Returns the request for a server to take over from `source`.
   [[nodiscard]] PlacementRequest make_request(const Volume& volume, ServerIndex source) const;
+  // These three limit the moves that can wait.
+  [[nodiscard]] bool is_movable(const Volume& volume, ServerIndex source) const;
+  [[nodiscard]] bool has_capacity(ServerIndex server) const {
+    return get_volume_count() < kMaxMoveCount && get_move_count(server) < kMaxServerMoveCount;
+  }
+  [[nodiscard]] bool can_receive(const Server& server, const Volume& volume) const;
   // Returns whether the volume has moved too often for another move that can wait.
   [[nodiscard]] bool is_rate_limited(VolumeId id) const;
   [[nodiscard]] std::size_t get_volume_count() const { return volume_ids_.size(); }

@@ -9,8 +9,6 @@
 namespace catena::recovery {
 namespace {
 
-constexpr std::size_t kMaxMoveCount = 256;
-constexpr std::size_t kMaxServerMoveCount = 8;
 // Pairs of servers that one call compares, and whose volumes it examines.
 constexpr std::size_t kMaxPairCount = 50'000;
 constexpr std::size_t kMaxAttemptCount = 256;
@@ -19,21 +17,15 @@ constexpr std::size_t kMaxSpreadScanCount = 2000;
 constexpr std::size_t kMaxConflictCount = 64;
 constexpr std::size_t kMaxReservationAttemptCount = 16;
 constexpr Duration kReservationRetryDelay = 10min;
-constexpr Duration kMinUptime = 10s;
 constexpr double kLowMemberRatio = 0.85;
 
 }  // namespace
-
-bool Rebalancer::is_movable(const Volume& volume, const Server& source) const {
-  return volume.is_healthy && !volume.is_changing && !volume.has_move() &&
-         volume.find_replica(source.index)->is_member() && !moves_.is_rate_limited(volume.id);
-}
 
 void Rebalancer::balance_servers() {
   std::vector<const Server*> servers;
   for (const Server& server : zone_.get_servers()) {
     if (server.accepts_new_replicas() && server.view.capacity_bytes > 0 &&
-        zone_.now >= server.reachability_time + kMinUptime) {
+        zone_.now >= server.reachability_time + kMinDestinationUptime) {
       servers.push_back(&server);
     }
   }
@@ -99,7 +91,7 @@ void Rebalancer::move_one_replica(const Server& source, const Server& destinatio
   std::size_t candidate_count = 0;
   for (const VolumeId id : source.volumes) {
     Volume& volume = *zone_.find_volume(id);
-    if (!is_movable(volume, source) || !is_improvement(volume, source, destination)) {
+    if (!moves_.is_movable(volume, source.index) || !is_improvement(volume, source, destination)) {
       continue;
     }
     const std::ptrdiff_t link_count = std::ranges::count_if(
@@ -138,16 +130,14 @@ bool Rebalancer::separate_members(Volume& volume) {
   for (const Replica& replica : volume.replicas | std::views::reverse) {
     const Server& source = zone_.get_server(replica.server);
     PlacementRequest request = moves_.make_request(volume, source.index);
-    if (!is_movable(volume, source) || placement_.has_best_spread(source, request.peers)) {
+    if (!moves_.is_movable(volume, source.index) ||
+        placement_.has_best_spread(source, request.peers)) {
       continue;
     }
     const Conflicts conflicts = placement_.count_conflicts(source, request.peers);
     request.filter = [&](const Server& server) {
       return placement_.count_conflicts(server, request.peers) < conflicts &&
-             moves_.get_move_count(server.index) < kMaxServerMoveCount &&
-             zone_.now >= server.reachability_time + kMinUptime &&
-             moves_.get_forecast_usage(server, static_cast<double>(volume.used_bytes)) <=
-                 kHighUsage;
+             moves_.can_receive(server, volume);
     };
     if (const ServerIndex index = placement_.choose_server(request); index != kNoServer) {
       count_probe("recovery.separate_members");
@@ -231,7 +221,7 @@ void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
   std::vector<Volume*> volumes;
   for (const VolumeId id : server.volumes) {
     Volume* volume = zone_.find_volume(id);
-    if (is_movable(*volume, server) && volume->used_bytes > 0) {
+    if (moves_.is_movable(*volume, server.index) && volume->used_bytes > 0) {
       volumes.push_back(volume);
     }
   }

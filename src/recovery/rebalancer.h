@@ -25,7 +25,6 @@ class Rebalancer {
   void free_space_for_copies(const BlockedVolumes& blocked_volumes);
 
  private:
-  [[nodiscard]] bool is_movable(const Volume& volume, const Server& source) const;
   [[nodiscard]] bool is_improvement(const Volume& volume, const Server& source,
                                     const Server& destination) const;
   void move_one_replica(const Server& source, const Server& destination);

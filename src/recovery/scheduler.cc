@@ -14,6 +14,7 @@
 #include "recovery/heal_deadline.h"
 #include "recovery/heal_progress.h"
 #include "recovery/hold_down.h"
+#include "recovery/load_relief.h"
 #include "recovery/merge.h"
 #include "recovery/move_table.h"
 #include "recovery/placement.h"
@@ -57,7 +58,7 @@ class RecoveryScheduler::Implementation {
       next_server_scan_time_ = zone.now + kServerScanInterval;
       hold_down.update();
       if (!zone.settings.is_paused) {
-        moves_.update();
+        moves.update();
         space_relief_.relieve_servers();
       }
       space_outlook_.update_servers();
@@ -117,6 +118,8 @@ class RecoveryScheduler::Implementation {
   recovery::ChangeQueue changes{zone, placement, hold_down, copies};
   recovery::HealDeadline deadline{zone, hold_down, copies, changes.get_blocked_volumes()};
   recovery::HealProgress heal_progress{zone, deadline};
+  recovery::MoveTable moves{zone};
+  recovery::LoadRelief load_relief{zone, placement, moves};
   absl::btree_set<VolumeId> damaged_volumes;
   VolumeId scrub_cursor = 0;
   double scrub_credit = 0;
@@ -238,7 +241,8 @@ class RecoveryScheduler::Implementation {
 
   void run_maintenance() {
     changes.retry_blocked_volumes();
-    moves_.update();
+    moves.update();
+    load_relief.update_servers(kMaintenanceInterval);
     if (zone.settings.is_paused) {
       return;
     }
@@ -246,12 +250,13 @@ class RecoveryScheduler::Implementation {
     if (hold_down.is_correlated()) {
       return;
     }
-    free_space_for_catch_ups(zone, placement, moves_, changes.get_blocked_volumes());
+    free_space_for_catch_ups(zone, placement, moves, changes.get_blocked_volumes());
     rebalancer_.free_space_for_copies(changes.get_blocked_volumes());
     if (!zone.settings.is_rebalance_enabled) {
       return;
     }
     rebalancer_.restore_spread();
+    load_relief.relieve_servers();
     if (zone.get_unsettled_volumes().empty()) {
       rebalancer_.balance_servers();
       recovery::balance_roles(zone);
@@ -275,10 +280,9 @@ class RecoveryScheduler::Implementation {
     }
   }
 
-  recovery::MoveTable moves_{zone};
-  recovery::SpaceRelief space_relief_{zone, placement, moves_};
+  recovery::SpaceRelief space_relief_{zone, placement, moves};
   recovery::SpaceOutlook space_outlook_{zone};
-  recovery::Rebalancer rebalancer_{zone, placement, moves_};
+  recovery::Rebalancer rebalancer_{zone, placement, moves};
   absl::btree_set<std::pair<TimePoint, VolumeId>> timers_;  // When to plan a volume again.
   absl::flat_hash_map<VolumeId, Retry> retries_;
   std::uint64_t topology_version_ = 0;
@@ -349,8 +353,16 @@ void RecoveryScheduler::update_server(const ServerView& server, TimePoint now) {
   implementation_->zone.update_server(server);
 }
 
-void RecoveryScheduler::add_latency_sample(Duration latency) {
+void RecoveryScheduler::add_latency_sample(NodeId server, Duration latency) {
   implementation_->changes.add_latency_sample(latency);
+  if (const recovery::ServerIndex index = implementation_->zone.find_server(server);
+      index != recovery::kNoServer) {
+    implementation_->load_relief.add_latency_sample(index, latency);
+  }
+}
+
+void RecoveryScheduler::set_load_source(VolumeLoadSource source) {
+  implementation_->load_relief.set_load_source(std::move(source));
 }
 
 void RecoveryScheduler::replace_inventory(

@@ -40,7 +40,8 @@ class RecoveryScheduler {
   // that was never reported counts as unreachable.
   void update_server(const ServerView& server, TimePoint now);
   // Takes Heartbeat.hop_latency_ns.
-  void add_latency_sample(Duration latency);
+  void add_latency_sample(NodeId server, Duration latency);
+  void set_load_source(VolumeLoadSource source);
   // Replaces all statuses of `server`. Call it on each registration, before update_server.
   void replace_inventory(NodeId server,
                          const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& replicas);

@@ -58,7 +58,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "Number of servers with which one server should share chains"},
     {"recovery.paused", &RecoverySettings::is_paused, "Stops all copies and scrubs"},
     {"recovery.rebalance", &RecoverySettings::is_rebalance_enabled,
-     "Balances replicas, racks, heads and tails while every volume is healthy"},
+     "Balances replicas, racks, heads and tails, and moves busy volumes off slow servers"},
     {"recovery.automatic_drain", &RecoverySettings::is_automatic_drain_enabled,
      "Drains a server that stays too slow for its load, or is evicted again and again"},
     {"recovery.reuse_replicas", &RecoverySettings::is_replica_reuse_enabled,

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -45,6 +46,13 @@ struct ServerView {
   bool is_in_maintenance = false;  // Not replaced while unreachable, and gets no new replica.
   bool is_held_down = false;       // Flapping, slow or stopping: joins no chain for now.
 };
+
+// The current requests of a volume's guests.
+struct VolumeLoad {
+  double requests_per_second = 0;
+  double bytes_per_second = 0;
+};
+using VolumeLoadSource = std::function<VolumeLoad(VolumeId)>;
 
 // What a new leader continues from, so that elections postpone neither replacements nor the scrub.
 struct RecoveryProgress {

@@ -44,7 +44,12 @@ class ChainController {
 
   // From storage servers.
 
-  void handle_latency_sample(Duration latency) { chains_.scheduler.add_latency_sample(latency); }
+  void handle_latency_sample(NodeId server, Duration latency) {
+    chains_.scheduler.add_latency_sample(server, latency);
+  }
+  void set_load_source(VolumeLoadSource source) {
+    chains_.scheduler.set_load_source(std::move(source));
+  }
   // `server` has the heartbeat that reported `stalls`.
   void handle_heartbeat(const ServerState& server, const StalledVolumes& stalls);
   // Replaces the server's replicas with those of `registration`.

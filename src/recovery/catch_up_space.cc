@@ -11,7 +11,6 @@ namespace catena::recovery {
 namespace {
 
 constexpr std::size_t kMaxServerCount = 32;  // Per call.
-constexpr std::size_t kMaxServerMoveCount = 8;
 constexpr Duration kDiscardTimeout = 10s;
 constexpr double kMaxUsage = 1 - (static_cast<double>(kSpaceReservePercent) / 100);
 

@@ -20,7 +20,7 @@ constexpr double kOverdueFactor = 4;
 constexpr Duration kConfirmationDelay = kGrowthHorizon / 10;
 // As urgent as a volume with one copy.
 constexpr std::uint8_t kReliefUrgency = 1;
-constexpr std::size_t kMaxServerMoveCount = 64;
+constexpr std::size_t kMaxServerReliefCount = 64;
 constexpr std::size_t kMaxFailedSearchCount = 32;
 constexpr std::size_t kMaxWorkCount = 20'000;
 
@@ -117,7 +117,7 @@ void SpaceRelief::move_replicas(const Server& server, Forecast& forecast, bool m
   std::vector<Candidate> remaining = std::exchange(forecast.candidates, {});
   double total_bytes = 0;
   while (!remaining.empty() && forecast.usage > kHighUsage &&
-         moves_.get_move_count(server.index) < kMaxServerMoveCount &&
+         moves_.get_move_count(server.index) < kMaxServerReliefCount &&
          forecast.candidates.size() < kMaxFailedSearchCount) {
     const double max_bytes =
         std::min((forecast.usage - kHighUsage) * capacity_bytes, forecast.max_timely_bytes);
@@ -170,7 +170,7 @@ ServerIndex SpaceRelief::choose_destination(const Server& server, const Forecast
         destination.get_usage(0) + kMinUsageGap <= server.get_usage(0) ||
         2 * destination.growth.get_rate(zone_.now) <= server.growth.get_rate(zone_.now);
     if (!has_space || !is_better ||
-        moves_.get_move_count(destination.index) >= kMaxServerMoveCount) {
+        moves_.get_move_count(destination.index) >= kMaxServerReliefCount) {
       return false;
     }
     const Conflicts new_conflicts = placement_.count_conflicts(destination, request.peers);

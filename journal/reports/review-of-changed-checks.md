@@ -184,3 +184,9 @@ The same reader compared the diffs of the system tests, the simulator's scenario
 | Change | Verdict |
 |---|---|
 | Two tests of `rollback_test.cc` and one of `test_old_disks.py` expect the advice `server skip` instead of `server remove` | The product's advice has changed. They still compare the whole command, and their assertions on the removal are unchanged. |
+
+## The drill's steady baseline
+
+| Change | Verdict of two readers |
+|---|---|
+| `untouched_latency` is not applicable if the p99 of the baseline's halves differ by over 1.5x | Stricter for passes: none is left against such a baseline, and no failure becomes a pass. A phase between 1.2x the whole baseline and 1.2x its slower half used to fail, and now has no verdict. Above that, or without a request, it still fails. |

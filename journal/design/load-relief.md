@@ -1,0 +1,51 @@
+# Moving busy volumes off slow servers
+
+## The problem
+
+In the [full zone](../reports/where-the-time-goes.md), 18 of 150 storage machines were many times slower than the rest. The write p99 was 18 s, and four
+fifths of the mean latency was the backlog of a few busy volumes, which waited in their guests.
+
+The question for separate machines: does moving those volumes lower the p99, when the copies and chain changes must pass through the slow machines too?
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Drop the slow servers from their chains, as for one slow server | A third of the volumes would have two copies. The detector's limits exist to prevent that. Not built |
+| Drop them only from their busiest chains | Needs no copy, so it suits large volumes and would work during an outage. It gives up a copy of exactly the data that changes most. Not built |
+| Acknowledge a write after two of three copies | Another protocol. Not built |
+| Drain the slow servers | Copies all of their data, and most were slow for only 20 to 40 s |
+| **Move their busiest volumes** | Built. It uses the existing moves and budgets, and a volume never has fewer than three copies |
+
+## The rule
+
+- **Evidence.** Every heartbeat already carries one write's round trip to the successor plus a sync. A server's latency is the lower quartile of 16 of
+  those, so a slow successor in some chains does not raise it. It is slow at four times the median of the servers. The gateways' reports per volume were too late: every 15 s in the full zone.
+- **Which volumes.** Those with, on average, one request waiting for that server: rate times latency. The set shrinks as the server recovers, so the moves end by themselves.
+- **When.** Once the server has been slow for as long as the copy would take at its budget, and at least 3 s. At most as much time is then wasted on a copy
+  as was lost by waiting.
+- **Not** a volume with over half of its server's load, which may be the cause; not during a correlated fault, in which recovery starts no new copy; and within the rebalancer's limit of moves per volume.
+
+## Measured
+
+360 servers on 60 separate machines, 24,000 volumes of 1.1 MiB, 160,000 writes/s, TLS, otherwise as the full zone. In each of three rounds of 80 s, a real-time
+process took 44% of every core of another 6 or 7 machines. `recovery.rebalance` was off for the first 30 s of a round, and then on. No read was wrong.
+
+| Rounds 1, 2 and 3 | Off: seconds 20 to 30 | On: 40 to 50 | On: 50 to 60 | On: 60 to 70 |
+|---|---|---|---|---|
+| Write p99, ms | 12,300; 5,300; 2,850 | 1,460; 3,990; 373 | 688; 495; 229 | 403; 415; 482 |
+| Write p90, ms | 220; 216; 164 | 121; 76; 83 | 107; 72; 68 | 78; 90; 70 |
+| Bare relay p99, ms | 177; 134; 377 | 173; 65; 152 | 142; 107; 100 | 143; 102; 181 |
+| Records a second on a slowed machine | 7,900; 8,000; 7,500 | 5,100; 5,100; 5,300 | 4,800; 4,800; 4,900 | 4,700; 5,000; 4,800 |
+| Its mean sync, ms | 51; 47; 49 | 18; 29; 40 | 18; 18; 18 | 14; 26; 26 |
+
+A round made about 1,000 moves, of 1.4% of the replicas, which took 40% of the load off the slowed machines. The median did not change. The slow-server detector also dropped servers 46 times in
+the run; its share of the gain was not separated, and it was on in both halves.
+
+## Limits
+
+- **These volumes are small, which flatters the result.** A volume of 33 GiB waits 170 s, and takes as long to copy. Of the full zone's slow machines, at most
+  six were slow for that long.
+- Nothing moves during a mass fault, so a machine that becomes slow then keeps its load.
+- A slow client machine slows its own volumes, wherever they are.
+- Moves show as recovery in `catena status`, and the drill's `new_copies` check counts them, so a drill that must pass it turns `recovery.rebalance` off.

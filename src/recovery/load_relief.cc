@@ -12,8 +12,8 @@ namespace {
 // its chains does not raise.
 constexpr std::size_t kSampleCount = 16;
 constexpr Duration kSampleLifetime = 5s;
-// The median of fewer servers may be a slow one's.
-constexpr std::size_t kMinServerCount = 12;
+// Among fewer servers, the slow ones are few enough to leave their chains.
+constexpr std::size_t kMinServerCount = 24;
 // Multiples of that median.
 constexpr int kSlowFactor = 4;
 constexpr int kMaxDestinationFactor = 2;

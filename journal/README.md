@@ -55,6 +55,7 @@ The problem, each option with its numbers, and the choice.
 - [host-setup](design/host-setup.md): Mount points and the gateway's user
 - [image-import](design/image-import.md): Imports that are right or refused
 - [load-generator](design/load-generator.md): The load generator
+- [load-relief](design/load-relief.md): Moving busy volumes off slow servers
 - [local-clusters](design/local-clusters.md): Local clusters
 - [lone-write-cost](design/lone-write-cost.md): The cost of a lone write
 - [lost-blocks](design/lost-blocks.md): Damage on more than one server
@@ -212,6 +213,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [hung-idle-disk](bugs/hung-idle-disk.md): The hung disk of an idle server counted as a copy
 - [hung-reads](bugs/hung-reads.md): A head whose reads hung was never dropped
 - [idle-client-of-the-first-release](bugs/idle-client-of-the-first-release.md): A fenced VM of 0.1.0 that idles through the upgrade can write again
+- [idle-connection-probes](bugs/idle-connection-probes.md): A gateway probed all idle connections at once
 - [import-cleanup](bugs/import-cleanup.md): A failed or terminated import left its volume
 - [import-under-reserved-name](bugs/import-under-reserved-name.md): An import discarded its whole copy and named a false cause
 - [import-with-qemu-warning](bugs/import-with-qemu-warning.md): A warning of qemu-img failed the import of an intact image

@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Measures how volumes share disks and links, on several systems alternately, and prints a table.
 
-Each cell is the median over the rounds, with their range. See docs/fair-sharing.md.
+Each cell is the median over the rounds, with their range.
 """
 
 import argparse
 import contextlib
 import dataclasses
 import functools
+import json
 import os
 import statistics
 import subprocess
@@ -26,8 +27,11 @@ NORMAL_NAMES = tuple(f"normal{index}" for index in range(16))
 NORMAL_SIZE_MIB = 16
 ALL_NAMES = (*VOLUME_NAMES, *NORMAL_NAMES)
 REQUEST_COST_BYTES = 4096  # A request's share of a resource, besides its bytes.
+UNSHARED_DELAY_SECONDS = 3.5  # After the last small request, credits stay enforced for this long.
 
 BULK = Workload(VOLUME_NAMES[:1], depth=16, sizes="1m", is_sequential=True)
+CHECKPOINT = Workload(VOLUME_NAMES[:1], depth=4, sizes="1m")
+MEDIUM = Workload(VOLUME_NAMES[:4], depth=64, sizes="64k")
 MIXED = Workload(depth=16, read_fraction=0.3, skew=0.99, burst=8,
                  sizes="512:5,4k:55,8k:10,16k:12,64k:10,256k:5,1m:3")
 NEIGHBOURS = {"4k_depth_256": Workload(VOLUME_NAMES[0:1], depth=256),
@@ -53,6 +57,21 @@ class Target:
     def prefill(self) -> None:
         self.start_load(Workload(ALL_NAMES, rate=1, warmup_seconds=0), 0.1, "--prefill",
                         "--skip-read-back").wait_for_report()
+
+    def measure_log_writes(self, large_volume: str, seconds: float) -> Figures:
+        """Runs 4 KiB writes at depth 1 on volume0, and 1 MiB writes at depth 4 on `large_volume`.
+        One process does both, because a volume has one writer."""
+        def format_uri(name: str) -> str:
+            return "--uri=" + self.uris[name].replace("://?", f":///{name}?")
+
+        output = run_program(
+            "fio", "--output-format=json", "--ioengine=nbd", "--thread", "--time_based",
+            "--refill_buffers", "--rw=write", "--size=64m", f"--runtime={seconds * 1000:.0f}ms",
+            "--ramp_time=1", "--name=log", "--bs=4k", format_uri(VOLUME_NAMES[0]),
+            "--name=large", "--bs=1m", "--iodepth=4", "--offset=64m", format_uri(large_volume))
+        log, large = (job["write"] for job in json.loads(output[output.index("{"):])["jobs"])
+        return {"log_p99_ms": log["clat_ns"]["percentile"]["99.000000"] / 1e6,
+                "mib_s": large["bw_bytes"] / MIB}
 
     def count_chain_changes(self) -> int:
         return sum(int(run_json(*self.command, "volume", "show", name)["epoch"])
@@ -93,14 +112,29 @@ class Round:
         self.normal = Workload(NORMAL_NAMES, depth=16, rate=arguments.normal_rate, skew=0.99,
                                read_fraction=0.3, sizes="512:5,4k:75,8k:10,16k:10")
 
-    def run_loads(self, *workloads: Workload, seconds_factor: float = 1) -> list[Report]:
-        """Runs the workloads together. Each has started before the next, and ends after all."""
+    @contextlib.contextmanager
+    def keep_running(self, *workloads: Workload) -> Iterator[list[Report]]:
+        """Each workload has started before the next, and ends after all. Yields a list that
+        receives their reports at the end."""
+        reports: list[Report] = []
         loads = [self.target.start_load(workload, 3600, "--skip-read-back")
                  for workload in workloads]
-        time.sleep(self.seconds * seconds_factor)
-        for load in loads:
-            load.process.terminate()
-        return [load.wait_for_report() for load in loads]
+        try:
+            yield reports
+        finally:
+            for load in loads:
+                load.process.terminate()
+        reports += [load.wait_for_report() for load in loads]
+
+    def run_loads(self, *workloads: Workload, seconds_factor: float = 1) -> list[Report]:
+        with self.keep_running(*workloads) as reports:
+            time.sleep(self.seconds * seconds_factor)
+        return reports
+
+    def run_beside_normal_load(self, *workloads: Workload) -> tuple[list[Report], Figures]:
+        baseline_us = self.normal_p99_us
+        *reports, normal = self.run_loads(*workloads, self.normal)
+        return reports, self.describe_normal_load(baseline_us, normal)
 
     @functools.cached_property
     def normal_p99_us(self) -> float:
@@ -111,29 +145,49 @@ class Round:
         return get_total(self.run_loads(Workload(skew=0.99))[0], "per_second")
 
     def describe_normal_load(self, baseline_us: float, report: Report) -> Figures:
-        return {"normal_alone_p99_ms": baseline_us / 1000,
+        return {"normal_p99_ms": get_total(report, "p99_us") / 1000,
                 "normal_p99_ratio": get_total(report, "p99_us") / baseline_us}
 
+    def measure_normal(self) -> Figures:
+        """It comes first, because a disk may stall for a while after heavy writes."""
+        return {"p99_ms": self.normal_p99_us / 1000}
+
+    def measure_own_bulk(self) -> Figures:
+        with self.keep_running(Workload(NORMAL_NAMES[:1], rate=5, warmup_seconds=0)):
+            own, other = (self.target.measure_log_writes(name, self.seconds)
+                          for name in VOLUME_NAMES[:2])
+        return {**own, "log_p99_ratio": own["log_p99_ms"] / other["log_p99_ms"]}
+
     def measure_bulk(self, workload: Workload) -> Figures:
+        time.sleep(UNSHARED_DELAY_SECONDS)
         alone = get_total(self.run_loads(workload)[0], "mib_per_second")
-        baseline_us = self.normal_p99_us
-        bulk, normal = self.run_loads(workload, self.normal)
+        [bulk], normal = self.run_beside_normal_load(workload)
         beside = get_total(bulk, "mib_per_second")
         return {"alone_mib_s": alone, "beside_mib_s": beside, "kept_percent": 100 * beside / alone,
-                **self.describe_normal_load(baseline_us, normal)}
+                **normal}
+
+    def measure_medium(self) -> Figures:
+        [medium], normal = self.run_beside_normal_load(MEDIUM)
+        return {"mib_s": get_total(medium, "mib_per_second"), **normal}
+
+    def measure_copy(self) -> Figures:
+        """Drains a server at the default budget, and adds it again."""
+        if not (command := self.target.command):
+            return {}
+        baseline_us = self.normal_p99_us
+        server = run_json(*command, "volume", "show", VOLUME_NAMES[0])["chain"][0]["server"]
+        with self.keep_running(self.normal) as reports:
+            start_time = time.monotonic()
+            run_program(*command, "server", "drain", server, "--wait")
+            seconds = time.monotonic() - start_time
+        run_program(*command, "server", "add", server)
+        return {"seconds": seconds, **self.describe_normal_load(baseline_us, reports[0])}
 
     def measure_bulk_write(self) -> Figures:
         return self.measure_bulk(BULK)
 
     def measure_bulk_read(self) -> Figures:
-        self.target.prefill()
         return self.measure_bulk(dataclasses.replace(BULK, read_fraction=1))
-
-    def measure_bulk_alone(self) -> Figures:
-        reports = [self.run_loads(dataclasses.replace(BULK, read_fraction=fraction))[0]
-                   for fraction in (0, 1)]
-        return {"write_mib_s": get_total(reports[0], "mib_per_second"),
-                "read_mib_s": get_total(reports[1], "mib_per_second")}
 
     def measure_mixed(self) -> Figures:
         [report] = self.run_loads(dataclasses.replace(MIXED, rate=self.mixed_rate))
@@ -142,26 +196,22 @@ class Round:
                 "p99_ms": get_total(report, "p99_us") / 1000}
 
     def measure_neighbours(self) -> Figures:
-        baseline_us = self.normal_p99_us
-        *reports, normal = self.run_loads(*NEIGHBOURS.values(), self.normal)
+        reports, normal = self.run_beside_normal_load(*NEIGHBOURS.values())
         shares = [get_total(report, "mib_per_second") * MIB
                   + get_total(report, "per_second") * REQUEST_COST_BYTES for report in reports]
         return {**{f"{name}_mib_s": get_total(report, "mib_per_second")
                    for name, report in zip(NEIGHBOURS, reports)},
-                "share_ratio": max(shares) / min(shares),
-                **self.describe_normal_load(baseline_us, normal)}
+                "share_ratio": max(shares) / min(shares), **normal}
 
     def measure_all_bulk(self) -> Figures:
-        baseline_us = self.normal_p99_us
         change_count = -self.target.count_chain_changes()
         with self.target.time_status_requests() as status_seconds:
-            bulk, normal = self.run_loads(dataclasses.replace(BULK, volumes=VOLUME_NAMES),
-                                          self.normal)
+            [bulk], normal = self.run_beside_normal_load(
+                dataclasses.replace(BULK, volumes=VOLUME_NAMES))
         return {"mib_s": get_total(bulk, "mib_per_second"),
                 "longest_request_s": get_total(bulk, "max_us") / 1e6,
                 "chain_changes": change_count + self.target.count_chain_changes(),
-                "longest_status_s": max(status_seconds),
-                **self.describe_normal_load(baseline_us, normal)}
+                "longest_status_s": max(status_seconds), **normal}
 
     def measure_overload(self) -> Figures:
         """At five times the capacity, each volume always has as many requests as it may send."""
@@ -177,8 +227,8 @@ class Round:
         return {"peak_per_second": self.peak_rate, "depth_1_p50_us": get_total(report, "p50_us")}
 
 
-CASES = ("bulk_write", "bulk_read", "mixed", "neighbours", "all_bulk", "overload", "small_writes",
-         "bulk_alone")
+CASES = ("normal", "mixed", "small_writes", "bulk_read", "bulk_write", "own_bulk", "medium",
+         "neighbours", "all_bulk", "overload", "copy")
 
 
 def spread_volumes(uris: list[str]) -> dict[str, str]:
@@ -224,7 +274,7 @@ def parse_arguments() -> argparse.Namespace:
                              "normal15, whose data is destroyed")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="on the file system to measure; needs about 12 GiB per system")
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES[:-1], metavar="CASE",
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES, metavar="CASE",
                         help=", ".join(CASES))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=30, help="length of one measurement")
@@ -237,6 +287,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--link-mbit", type=int, default=0,
                         help="after the prefill, pass all traffic between nodes through one FIFO "
                              "link of this rate, in a private network namespace; needs root")
+    parser.add_argument("--foreign-writer", action="store_true",
+                        help="let another process write and sync in DIRECTORY all the time")
     return parser.parse_args()
 
 
@@ -254,17 +306,23 @@ def main() -> None:
         if arguments.link_mbit:
             run_program("tc", "qdisc", "add", "dev", "lo", "root", "tbf", "burst", "70k",
                         "rate", f"{arguments.link_mbit}mbit", "limit", "64m")
+        if arguments.foreign_writer:
+            writer = stack.enter_context(subprocess.Popen(
+                ["fio", "--name=foreign", f"--directory={directory}", "--thread", "--size=256m",
+                 "--rw=write", "--bs=1m", "--direct=1", "--ioengine=io_uring", "--iodepth=4",
+                 "--fdatasync=16", "--time_based", "--runtime=1d"], stdout=subprocess.DEVNULL))
+            stack.callback(writer.terminate)
         for _ in range(arguments.rounds):
             for name, target in targets.items():
                 current_round = Round(target, arguments)
                 for case in arguments.cases:
                     figures: Figures = getattr(current_round, f"measure_{case}")()
-                    print(case, name, *(f"{key}={value:.3g}" for key, value in figures.items()),
+                    print(case, name, *(f"{key}={value:.4g}" for key, value in figures.items()),
                           file=sys.stderr)
                     for key, value in figures.items():
                         results.setdefault((case, key), {}).setdefault(name, []).append(value)
     rows = [["Case", "Figure", *targets], ["---"] * (len(targets) + 2)]
-    rows += [[*key, *(format_cell(values[name]) for name in targets)]
+    rows += [[*key, *(format_cell(values.get(name, [])) for name in targets)]
              for key, values in results.items()]
     print("\n".join(f"| {' | '.join(row)} |" for row in rows))
 

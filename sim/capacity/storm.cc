@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kStartDuration = 3s;
 constexpr std::size_t kBaselineSeconds = 3;  // The first one is not measured.
 constexpr Duration kOnsetDuration = 5s;
+constexpr Duration kLateLatency = 20ms;
 constexpr Duration kPollInterval = 250ms;
 // Latency is normal once this many seconds in a row have a p99 within this factor of the baseline.
 constexpr std::size_t kNormalSeconds = 3;
@@ -112,6 +113,11 @@ class Storm {
 
   void record_request(VolumeId volume, Duration arrival_time, Duration latency) {
     const std::size_t lost_count = lost_counts_.at(volume);
+    if (lost_count < kCopyCount && arrival_time < onset_time_ + kOnsetDuration &&
+        arrival_time < end_time_ && latency >= kLateLatency) {
+      ++result_.late_request_count;
+      result_.drain_time = std::max(result_.drain_time, arrival_time + latency - onset_time_);
+    }
     if (lost_count == 0 && arrival_time >= start_time_ + 1s &&
         (!result_.heal_time || arrival_time < end_time_ + *result_.heal_time)) {
       const Period fault_period = arrival_time < onset_time_ + kOnsetDuration ? kOnset : kOutage;

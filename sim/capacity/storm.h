@@ -28,6 +28,10 @@ struct StormResult {
   std::size_t resumed_volume_count = 0;
   Duration resume_p99{0};
   Duration longest_resume{0};
+  // Of the requests in the first 5 s of the fault whose volume kept a member: how many took 20 ms,
+  // and when the last of those finished.
+  std::uint64_t late_request_count = 0;
+  Duration drain_time{0};
   // The p99 of the volumes that lost no member, against their own before the fault. 0 if the period
   // has no such request.
   double onset_ratio = 0;  // The first 5 s of the fault.

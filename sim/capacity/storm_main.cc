@@ -87,6 +87,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
                                       {"resumed_volumes", result.resumed_volume_count},
                                       {"resume_p99", to_seconds(result.resume_p99)},
                                       {"longest_resume", to_seconds(result.longest_resume)},
+                                      {"late_requests", result.late_request_count},
+                                      {"drain_time", to_seconds(result.drain_time)},
                                       {"onset_ratio", result.onset_ratio},
                                       {"outage_ratio", result.outage_ratio},
                                       {"heal_ratio", result.heal_ratio},

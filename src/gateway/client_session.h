@@ -87,7 +87,7 @@ class ClientSession {
   proto::ClientRecord record;
   ControlWindow control_window;
   WriteWindow write_window;
-  GuestRequestList waiting_writes;  // The first request may have fragments in the window.
+  GuestRequestList waiting_writes;  // Any request may have fragments in the window.
   GuestRequestList waiting_reads;   // Until can_read.
 
   // These belong to the ClientTable.

@@ -6,7 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "gateway/backlog_pacer.h"
+#include "gateway/backlog_queue.h"
 #include "gateway/client_store.h"
 #include "gateway/server_monitor.h"
 #include "io/event_loop.h"
@@ -31,7 +31,7 @@ struct GatewayContext {
   ClientStore& client_store;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
-  BacklogPacer backlog_pacer{loop};
+  BacklogQueue backlogs{loop};
   GatewayStatistics statistics;
   absl::flat_hash_set<VolumeClient*> volumes;
   Format zone_format = client_store.load_zone_format();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/block.h"
+#include "gateway/credit.h"
 
 namespace catena {
 namespace {
@@ -24,6 +25,24 @@ std::uint64_t find_fragment_end(const GuestRequest& request) {
 }
 
 }  // namespace
+
+GuestRequestList::iterator find_overtaking_request(GuestRequestList& waiting) {
+  // Nothing passes the first write of an attachment, which must follow all earlier writes.
+  const auto is_barrier = [](const GuestRequest& request) {
+    return request.is_first_write && request.fragment_count == 0;
+  };
+  const auto small = std::ranges::find_if(waiting, [&](const GuestRequest& request) {
+    return is_small_transfer(request.transfer_size) || is_barrier(request);
+  });
+  if (small == waiting.end() || is_barrier(*small) || small->is_acquisition) {
+    return waiting.end();
+  }
+  const bool has_overlap = std::any_of(waiting.begin(), small, [&](const GuestRequest& earlier) {
+    return earlier.is_write() && earlier.remaining_range.begin < small->remaining_range.end &&
+           small->remaining_range.begin < earlier.remaining_range.end;
+  });
+  return has_overlap ? waiting.end() : small;
+}
 
 Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes) {
   const Interval range{request->remaining_range.begin, find_fragment_end(*request)};

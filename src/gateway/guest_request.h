@@ -64,4 +64,8 @@ struct Fragment {
 // block. A partial block of a kZero request becomes a write whose data comes from `zeroes`.
 Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes);
 
+// Returns the first small request of `waiting`, if it may start before the large ones in front of
+// it. Otherwise returns `waiting.end()`.
+GuestRequestList::iterator find_overtaking_request(GuestRequestList& waiting);
+
 }  // namespace catena

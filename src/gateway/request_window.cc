@@ -30,7 +30,6 @@ constexpr int kRefusalRoundsPerRoute = 3;
 
 // Large writes and resends stop at a shorter transport queue than new small messages, which
 // therefore never wait behind much data.
-constexpr std::size_t kSmallPayloadSize = 32 * kKiB;
 constexpr std::size_t kShortQueueBytes = 512 * kKiB;
 constexpr std::size_t kLongQueueBytes = 4 * kMiB;
 
@@ -72,7 +71,6 @@ void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> frag
                               TimePoint now) {
   const std::uint64_t byte_count = fragment ? fragment->get_transfer_size() : 0;
   transfer_bytes_ += byte_count;
-  context_.backlog_pacer.record_request(byte_count, now < backlog_end_time_, now);
   if (is_large_transfer(byte_count)) {
     congestion_window_.add_transfer(byte_count);
   }
@@ -108,12 +106,14 @@ void RequestWindow::rotate_route(TimePoint now) {
 
 void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
   auto& [number, entry] = item;
+  context_.backlogs.release_charge(entry.charge);
   if (is_suspended_ || number > get_max_sendable_number()) {
     entry.state = State::kQueued;
     has_unsendable_entries_ = true;
     return;
   }
-  if (now < backlog_end_time_ && !has_turn_) {
+  const bool is_paced = now < backlog_end_time_;
+  if (is_paced && !(turn_cost_ ? *turn_cost_ < Credit::kMin : context_.backlogs.is_open())) {
     entry.state = State::kQueued;
     request_turn(now);
     return;
@@ -124,7 +124,7 @@ void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
     refuse_entry(entry, 0ns);
     return;
   }
-  const bool is_small = !entry.fragment || entry.fragment->payload.data.size() <= kSmallPayloadSize;
+  const bool is_small = !entry.fragment || is_small_transfer(entry.fragment->payload.data.size());
   if (context_.transport.get_queued_bytes(route->server, Lane::kData) >
       (is_small && entry.send_count == 0 ? kLongQueueBytes : kShortQueueBytes)) {
     entry.state = State::kQueued;
@@ -135,10 +135,13 @@ void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
     return;
   }
   queue_backoff_.reset();
-  if (has_turn_) {
+  if (is_paced || turn_cost_) {
     entry.start_time = is_new_to_chain(entry) ? now : entry.start_time;
-    context_.backlog_pacer.record_message(entry.fragment ? entry.fragment->get_transfer_size() : 0,
-                                          now);
+  }
+  if (is_paced) {
+    entry.charge =
+        context_.backlogs.add_message(entry.fragment ? entry.fragment->get_transfer_size() : 0);
+    turn_cost_ = turn_cost_.transform([&](std::uint64_t cost) { return cost + entry.charge.cost; });
   }
   context_.statistics.resent_message_count += entry.send_count == 0 ? 0 : 1;
   ++entry.send_count;
@@ -162,8 +165,9 @@ void RequestWindow::transmit_all(State state) {
   }
 }
 
-// The guest holds further requests, and sends them as the first ones finish. They are paced for
-// twice as long as the stall took, and any that remain then go at once.
+// The guest holds further requests, and sends them as the first ones finish. They are paced
+// until the window is empty, or for twice as long as the stall took. Any that remain then go at
+// once.
 void RequestWindow::start_backlog(TimePoint stall_start_time) {
   const TimePoint now = context_.loop.get_time();
   if (stall_start_time <= now - kMinPacedStall) {
@@ -175,17 +179,17 @@ void RequestWindow::start_backlog(TimePoint stall_start_time) {
 void RequestWindow::request_turn(TimePoint now) {
   if (!turn_timer_.is_running()) {
     count_probe("gateway.backlog_paced");
-    turn_timer_.start(std::min(backlog_end_time_ - now, kMaxTurnDelay), [this] { take_turn(); });
-    context_.backlog_pacer.request_turn(turn_lifetime_.guard([this] { take_turn(); }));
+    turn_timer_.start(std::min(backlog_end_time_ - now, kMaxTurnDelay), [this] { send_backlog(); });
+    context_.backlogs.request_turn(turn_lifetime_.guard([this] { send_backlog(); }));
   }
 }
 
-void RequestWindow::take_turn() {
+void RequestWindow::send_backlog() {
   turn_timer_.cancel();
   turn_lifetime_.reset();
-  has_turn_ = true;
+  turn_cost_ = 0;
   transmit_all(State::kQueued);
-  has_turn_ = false;
+  turn_cost_.reset();
 }
 
 void RequestWindow::suspend() {
@@ -319,8 +323,9 @@ void RequestWindow::retry_refused_entries() {
   }
 }
 
-void RequestWindow::record_answer(const Entry& entry) {
-  const Duration latency = std::min(context_.loop.get_time() - entry.start_time, kMaxTimeout);
+void RequestWindow::record_answer(const Entry& entry, IoStatus status) {
+  const TimePoint now = context_.loop.get_time();
+  const Duration latency = std::min(now - entry.start_time, kMaxTimeout);
   context_.monitor.record_answer(volume_, latency);
   smoothed_latency_ += (latency - smoothed_latency_) / kLatencySmoothingFactor;
   if (entry.send_count > 1) {
@@ -331,8 +336,9 @@ void RequestWindow::record_answer(const Entry& entry) {
     // The route was only slow, and the others are longer.
     route_index_ = 0;
   }
-  if (entry.start_time >= backlog_end_time_) {
-    context_.backlog_pacer.record_latency(std::min(latency, kMinPacedStall));
+  if (entry.fragment && status == IoStatus::kOk) {
+    const std::uint64_t byte_count = entry.fragment->get_transfer_size();
+    context_.backlogs.record_answer(byte_count, entry.charge, now - entry.send_time, now);
   }
   is_interrupted_ = false;
   refusal_round_count_ = 0;
@@ -355,10 +361,14 @@ void RequestWindow::finish_large_transfer(std::uint64_t byte_count, TimePoint st
 
 void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
                                  Contention contention) {
-  const auto node = entries_.extract(position);
-  const Entry& entry = node.mapped();
+  auto node = entries_.extract(position);
+  Entry& entry = node.mapped();
   if (!is_suspended_) {
-    record_answer(entry);
+    record_answer(entry, status);
+  }
+  context_.backlogs.release_charge(entry.charge);
+  if (is_empty()) {
+    backlog_end_time_ = TimePoint::min();
   }
   if (has_refused_entries_ && !refusal_timer_.is_running()) {
     transmit_all(State::kRefused);

@@ -63,6 +63,7 @@ class RequestWindow {
     TimePoint start_time;
     TimePoint send_time;
     Route route;
+    BacklogQueue::Charge charge;
     Epoch epoch = 0;  // To which it was last sent.
     std::uint32_t send_count = 0;
     std::uint32_t excluded_members = 0;  // Bit i excludes member i of the current epoch.
@@ -106,9 +107,9 @@ class RequestWindow {
   void transmit_all(State state);
   void start_backlog(TimePoint stall_start_time);
   void request_turn(TimePoint now);
-  void take_turn();
+  void send_backlog();
   void retry_refused_entries();
-  void record_answer(const Entry& entry);
+  void record_answer(const Entry& entry, IoStatus status);
   void finish_large_transfer(std::uint64_t byte_count, TimePoint start_time, IoStatus status,
                              Contention contention);
 
@@ -137,10 +138,10 @@ class RequestWindow {
   Backoff queue_backoff_;
   Timer queue_timer_;
 
-  // Until then, messages are sent only in turns of the BacklogPacer.
+  // Until then, messages draw on the credit of the BacklogQueue.
   TimePoint backlog_end_time_ = TimePoint::min();
-  bool has_turn_ = false;
-  Timer turn_timer_;  // Runs while a turn is awaited, and bounds the wait.
+  std::optional<std::uint64_t> turn_cost_;  // During a turn, what it has sent.
+  Timer turn_timer_;                        // Runs while a turn is awaited, and bounds the wait.
   Lifetime turn_lifetime_;
 };
 

@@ -114,38 +114,54 @@ TEST_F(RequestWindowTest, NewEpochResendsEverythingAtOnce) {
   EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk, IoStatus::kNotOwner));
 }
 
-TEST_F(RequestWindowTest, BacklogOfAStallIsPacedForTwiceItsDuration) {
+TEST_F(RequestWindowTest, BacklogOfAStallIsPacedUntilItHasDrained) {
   write_blocks(*attachment_, 20);
   run_for(200ms);
   take_writes();
   set_chain({kMiddle, kTail});
   push_record();
-  run_for(5ms);
-  EXPECT_THAT(take_writes(), SizeIs(20));
-
-  write_blocks(*attachment_, 1);
-  run_for(20ms);
-  EXPECT_THAT(take_writes(), IsEmpty());
-  run_for(60ms);
-  EXPECT_THAT(take_writes(), SizeIs(1));
-
-  run_for(320ms);
-  take_writes();
+  for (int round = 0; round < 5; ++round) {
+    run_for(1ms);
+    const std::vector<SentWrite> writes = take_writes();
+    EXPECT_THAT(writes, SizeIs(4));
+    for (const SentWrite& write : writes) {
+      reply_to(write);
+    }
+  }
   write_blocks(*attachment_, 20);
   EXPECT_THAT(take_writes(), SizeIs(20));
 }
 
+TEST_F(RequestWindowTest, BacklogIsPacedForAtMostTwiceTheStall) {
+  write_blocks(*attachment_, 200);
+  run_for(200ms);
+  take_writes();
+  set_chain({kMiddle, kTail});
+  push_record();
+  run_for(290ms);
+  const std::size_t paced_count = take_writes().size();
+  EXPECT_LT(paced_count, 50);
+  run_for(115ms);
+  EXPECT_GE(paced_count + take_writes().size(), 200);
+}
+
 TEST_F(RequestWindowTest, WaitForATurnIsNotReportedAsAStall) {
-  write_blocks(*attachment_, 1);
+  write_blocks(*attachment_, 100);
   run_for(280ms);
   take_writes();
   set_chain({kMiddle, kTail});
   push_record();
+  run_for(1ms);
   take_stall_reports();
-  run_for(120ms);
-  EXPECT_THAT(take_writes(), SizeIs(1));
+  for (int round = 0; round < 20; ++round) {
+    run_for(20ms);
+    for (const SentWrite& write : take_writes()) {
+      reply_to(write);
+    }
+  }
+  EXPECT_LT(results_.size(), 100);
   EXPECT_THAT(take_stall_reports(), IsEmpty());
-  run_for(100ms);
+  run_for(200ms);
   EXPECT_THAT(take_stall_reports(), SizeIs(1));
 }
 

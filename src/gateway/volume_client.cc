@@ -418,11 +418,14 @@ bool VolumeClient::check_rate_limits(TimePoint now) {
 
 template <typename Window>
 bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) {
-  if (waiting.empty() || !window.can_admit(waiting.front())) {
+  auto request = waiting.begin();
+  if (request != waiting.end() && !window.can_admit(*request)) {
+    request = find_overtaking_request(waiting);
+  }
+  if (request == waiting.end() || !window.can_admit(*request)) {
     return false;
   }
   const TimePoint now = context_.loop.get_time();
-  const auto request = waiting.begin();
   if (!request->is_prepaid && !check_rate_limits(now)) {
     return false;
   }

@@ -138,7 +138,7 @@ class VolumeClient final : private ClientSession::Handler {
   bool expects_client_ = false;
   TimePoint detach_time_;
 
-  GuestRequestList waiting_reads_;  // The first guest request may have fragments in the window.
+  GuestRequestList waiting_reads_;  // Any of them may have fragments in the window.
   GuestRequestList sent_requests_;
   GuestRequestList cancelled_requests_;
   Timer cancellation_timer_;

@@ -170,6 +170,19 @@ TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileServersReportContention) {
   EXPECT_THAT(take_writes(), SizeIs(16));
 }
 
+TEST_F(VolumeClientTest, SmallWriteOvertakesOnlyLargeOnesThatItDoesNotOverlap) {
+  const auto attachment = attach_as_owner();
+  attachment->write(kMiB, make_data(8 * kMiB), record_result());
+  contention_ = Contention::kCongested;
+  const std::vector<SentWrite> first_writes = take_writes();
+  reply_to(first_writes.front());
+
+  write_blocks(*attachment, 1);
+  EXPECT_EQ(take_write().offset, 0);
+  attachment->write((9 * kMiB) - 512, make_data(512), record_result());
+  EXPECT_THAT(take_writes(), IsEmpty());
+}
+
 TEST_F(VolumeClientTest, AllocationQueryPassesItsRangeLimitToTheServer) {
   const auto attachment = attach_as_owner();
   attachment->query_allocation(0, kMiB, 1, record_result());

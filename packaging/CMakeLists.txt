@@ -5,7 +5,8 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system PATTERN sysusers.conf 
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME catena.conf)
 install(FILES completion/catena.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
         RENAME catena)
-install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/catena)
+install(DIRECTORY apparmor examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/catena
+        USE_SOURCE_PERMISSIONS)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/cinder-driver/catena_cinder
         DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
@@ -21,7 +22,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
-    "etcd-server, libmimalloc2.0, qemu-utils, systemd-standalone-sysusers | systemd-sysusers")
+    "etcd-server, libmimalloc2.0 | libmimalloc3, qemu-utils, systemd-standalone-sysusers | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -27,10 +28,13 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"GET", "/v1/volumes", "list_volumes", "volume_list", "List one page of volumes"},
     {"POST", "/v1/volumes", "create_volume", "created", "Create volumes"},
     {"GET", "/v1/volumes/{name}", "show_volume", "volume", "Get a volume"},
-    {"PATCH", "/v1/volumes/{name}", "update_volume", "volume", "Grow a volume or set its limits"},
+    {"PATCH", "/v1/volumes/{name}", "update_volume", "volume",
+     "Grow a volume, or set its limits, labels or protection"},
     {"DELETE", "/v1/volumes/{name}", "delete_volume", "deleted", "Delete volumes"},
     {"POST", "/v1/volumes/{name}/complete", "complete_volume", "volume",
      "Give an incomplete volume its final name"},
+    {"POST", "/v1/volumes/{name}/rename", "rename_volume", "volume",
+     "Rename a volume that has no client"},
     {"POST", "/v1/volumes/{name}/attach", "attach_volume", "volume",
      "Release a volume's owner on another gateway, and outdate its earlier clients"},
     {"POST", "/v1/volumes/{name}/handover", "hand_over_volume", "handover",
@@ -61,16 +65,25 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"GET", "/v1/tenants", "list_tenants", "tenant_list", "List the tenants"},
     {"PUT", "/v1/tenants/{name}", "set_tenant", "tenant", "Create a tenant or set its quota"},
     {"DELETE", "/v1/tenants/{name}", "delete_tenant", "empty", "Delete a tenant"},
+    {"GET", "/v1/credentials", "list_credentials", "credential_list",
+     "List the NBD credentials and their clients"},
     {"POST", "/v1/credentials", "add_credential", "tenant", "Add an NBD credential to a tenant"},
     {"DELETE", "/v1/credentials/{identity}", "revoke_credential", "empty", "Revoke a credential"},
     {"POST", "/v1/credentials/resume", "resume_credentials", "empty",
      "Resume credentials that a rebuild has suspended"},
+    {"GET", "/v1/tokens", "list_tokens", "token_list", "List the API tokens"},
+    {"POST", "/v1/tokens", "create_token", "token", "Add an API token"},
+    {"DELETE", "/v1/tokens/{name}", "revoke_token", "empty", "Revoke an API token"},
     {"GET", "/v1/settings", "get_settings", "settings", "Get the recovery settings"},
     {"PUT", "/v1/settings/{key}", "set_setting", "settings", "Override a recovery setting"},
     {"POST", "/v1/recovery/pause", "pause_recovery", "empty", "Pause recovery"},
     {"POST", "/v1/recovery/resume", "resume_recovery", "empty", "Resume recovery"},
     {"POST", "/v1/config/bootstrap", "bootstrap", "bootstrapped",
      "Initialize the empty metadata store of a new deployment"},
+    {"GET", "/v1/config/backup", "get_backup", "backup",
+     "Get one page of the metadata that a rebuild cannot restore, with the pre-shared keys"},
+    {"POST", "/v1/config/restore", "restore_record", "restored",
+     "Add one record of a backup to a rebuilt metadata store"},
     {"POST", "/v1/config/rebuild", "rebuild", "rebuilt",
      "Rebuild a lost or rolled-back metadata store from the storage servers"},
 });
@@ -221,6 +234,16 @@ HttpRequest encode_api_request(const admin::Request& request) {
       fields.erase(get_field_name(segment));
     } else {
       encoded.target += segment;
+    }
+  }
+  // A leader of an earlier version refuses the fields that it does not know.
+  const google::protobuf::Message& operation =
+      admin::Request::GetReflection()->GetMessage(request, field);
+  const Json defaults =
+      convert_to_json(*std::unique_ptr<google::protobuf::Message>(operation.New()));
+  for (const auto& [name, value] : defaults.items()) {
+    if (fields.contains(name) && fields[name] == value) {
+      fields.erase(name);
     }
   }
   if (route->has_body()) {

@@ -184,3 +184,10 @@ The same reader compared the diffs of the system tests, the simulator's scenario
 | Change | Verdict |
 |---|---|
 | Two tests of `rollback_test.cc` and one of `test_old_disks.py` expect the advice `server skip` instead of `server remove` | The product's advice has changed. They still compare the whole command, and their assertions on the removal are unchanged. |
+
+## NVMe/TCP
+
+| Change | Verdict |
+|---|---|
+| `check_files` accepts a kernel line about a readahead that Linux dropped at a controller reset | As strict for every other line. The test now provokes that case, compares the reader's data, and requires that the gateway has failed no request since its last restart. |
+| `test_service_user_exports_before_gateway_is_restarted` removes `nvme_address` from the cluster file before it runs 0.2.1 | The assertions are unchanged, and the file is then as during an upgrade. |

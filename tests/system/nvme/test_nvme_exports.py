@@ -179,6 +179,21 @@ def test_writes_of_a_replaced_controller_never_follow_those_of_its_successor(clu
     assert new.read(BLOCK_SIZE) == make_block("n")
 
 
+def test_host_that_reads_no_reply_is_closed_when_an_nbd_client_needs_its_memory(cluster):
+    controller = Controller(create_export(cluster, "host1"))
+    for _ in range(100):
+        controller.io_queue.start_command(raw_nvme.READ, *raw_nvme.encode_range(0, MIB),
+                                          reply_size=MIB)
+
+    def is_host_closed():
+        assert handle.pread(16 * MIB, 0) == bytes(16 * MIB)
+        assert cluster.get_metric("gateway-1", "gateway_request_memory_bytes") < 56 * MIB
+        return cluster.get_metric("gateway-1", "gateway_stalled_connections_closed_total") == 1
+
+    with cluster.connect("v") as handle:
+        wait_until(is_host_closed, "the gateway has closed the host's queues")
+
+
 def test_host_is_told_of_growth_and_of_the_read_only_flag(cluster):
     controller = Controller(create_export(cluster, "host1"))
     admin_queue = controller.admin_queue

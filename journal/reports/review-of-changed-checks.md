@@ -198,3 +198,9 @@ The author of the outage verdict, who wrote none of this change, reviewed it.
 | Change | Verdict of two readers |
 |---|---|
 | `untouched_latency` is not applicable if the p99 of the baseline's halves differ by over 1.5x | Stricter for passes: none is left against such a baseline, and no failure becomes a pass. A phase between 1.2x the whole baseline and 1.2x its slower half used to fail, and now has no verdict. Above that, or without a request, it still fails. |
+## NVMe/TCP
+
+| Change | Verdict |
+|---|---|
+| `check_files` accepts a kernel line about a readahead that Linux dropped at a controller reset | As strict for every other line. The test now provokes that case, compares the reader's data, and requires that the gateway has failed no request since its last restart. |
+| `test_service_user_exports_before_gateway_is_restarted` removes `nvme_address` from the cluster file before it runs 0.2.1 | The assertions are unchanged, and the file is then as during an upgrade. |

@@ -1,6 +1,7 @@
 #include "config/gateways/gateway_directory.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "config/metadata/record_prefetch.h"
 #include "wire/codec.h"

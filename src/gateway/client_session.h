@@ -89,7 +89,7 @@ class ClientSession {
   proto::ClientRecord record;
   ControlWindow control_window;
   WriteWindow write_window;
-  GuestRequestList waiting_writes;  // The first request may have fragments in the window.
+  GuestRequestList waiting_writes;  // Any request may have fragments in the window.
   GuestRequestList waiting_reads;   // Until can_read.
   std::shared_ptr<std::list<CloneWrite>> clone_writes;  // See CloneAttachment.
 

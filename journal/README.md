@@ -15,12 +15,14 @@ The problem, each option with its numbers, and the choice.
 - [attachments](design/attachments.md): Attachments: who a client is
 - [backfill-congestion](design/backfill-congestion.md): Backfill on a congested network
 - [backfill-streaming](design/backfill-streaming.md): Backfill without a round trip per batch
+- [backlog-drain](design/backlog-drain.md): Draining the backlog after a stall
 - [block-checksum](design/block-checksum.md): A block checksum that guest data cannot cancel
 - [bootstrap](design/bootstrap.md): An empty metadata store waits for a command
 - [build-and-test-times](design/build-and-test-times.md): Build and test times
 - [capacity-simulator](design/capacity-simulator.md): A simulator with capacity
 - [chain-change](design/chain-change.md): One etcd write and two flushes per chain change
 - [cinder-driver](design/cinder-driver.md): The Cinder driver
+- [clones-in-the-gateway](design/clones-in-the-gateway.md): Clones, flattening and backup live in the gateway
 - [config-availability](design/config-availability.md): Answering within 2 s without a leader
 - [config-chain-changes](design/config-chain-changes.md): Chain changes in the config leader
 - [config-components](design/config-components.md): Splitting the config leader into components
@@ -76,6 +78,8 @@ The problem, each option with its numbers, and the choice.
 - [slow-disk](design/slow-disk.md): A slow disk must not stop the event loop
 - [slow-server-drill](design/slow-server-drill.md): The slow-server drill, and stricter verdicts
 - [slow-servers](design/slow-servers.md): Slow servers, and load that looks like failure
+- [snapshot-catalog](design/snapshot-catalog.md): The config service stores no snapshot table
+- [snapshot-merge-pacing](design/snapshot-merge-pacing.md): Pacing the merge of a deleted snapshot
 - [socket-io](design/socket-io.md): Socket I/O
 - [space-credit](design/space-credit.md): Space credit between chain members
 - [space-pressure](design/space-pressure.md): Space pressure

@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "config/catalog/snapshot_index.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/clone_workload.h"
 #include "sim/cluster/scenario_fixture.h"
@@ -247,6 +248,23 @@ TEST_F(CloneTest, FlatteningWaitsWhileRecoveryIsPaused) {
   wait_until_released("clone");
 }
 
+TEST_F(CloneTest, CloneBeyondTheLimitOfAncestorsIsRefused) {
+  start_with_clone();
+  std::string name = "clone";
+  for (int depth = 2; depth <= config::kMaxCloneDepth; ++depth) {
+    const std::string snapshot = name + "@base";
+    clones_->write_sectors(name, {{9UL * depth, (9UL * depth) + 1}});
+    clones_->create_snapshot(snapshot);
+    clones_->clone_snapshot(snapshot, name = fmt::format("clone{}", depth));
+  }
+  clones_->create_snapshot(name + "@base");
+  clones_->verify_all_views();
+  EXPECT_TRUE(
+      execute_request(
+          fmt::format("clone_volume {{ name: '{}' snapshot: 'base' new_name: 'deep' }}", name))
+          .contains("would have 9 ancestors"));
+}
+
 // Each server holds a replica of one of the two volumes.
 class SeparateCloneTest : public CloneTest {
  protected:
@@ -285,6 +303,32 @@ TEST_F(SeparateCloneTest, CloneThatWaitsForItsParentIsReportedAsStalled) {
   start_servers();
   ASSERT_TRUE(world_.run_until([&] { return status.has_value(); }, 60s));
   EXPECT_EQ(status, IoStatus::kOk);
+}
+
+// The client has given up its first connection, which the gateway has not seen.
+TEST_F(SeparateCloneTest, WriteThatWaitsForTheParentIsNotOvertakenByAnotherConnection) {
+  start_with_clone();
+  ASSERT_NO_FATAL_FAILURE(require_separate_chains());
+  connect_client("clone");
+  const std::unique_ptr<Attachment> first = std::move(attachment_);
+  connect_client("clone");
+  for (const NodeId server : list_members("image")) {
+    cluster_->get_network().partition(kFirstGateway, server);
+  }
+  int completion_count = 0;
+  const auto count_completion = [&](const IoResult& result) {
+    EXPECT_EQ(result.status, IoStatus::kOk);
+    ++completion_count;
+  };
+  first->write(0, Buffer::copy_from(to_bytes(std::string(kSectorSize, 'A'))), count_completion);
+  world_.run_for(1s);
+  const std::string latest(kBlockSize, 'B');
+  attachment_->write(0, Buffer::copy_from(to_bytes(latest)), count_completion);
+  world_.run_for(1s);
+
+  cluster_->get_network().heal();
+  ASSERT_TRUE(world_.run_until([&] { return completion_count == 2; }, 60s));
+  EXPECT_EQ(to_string_view(read_first_block().data.front().get_bytes()), latest);
 }
 
 TEST_F(SeparateCloneTest, RebuildThatMissesACloneRemovesNoSnapshot) {

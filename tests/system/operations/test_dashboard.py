@@ -97,6 +97,8 @@ def test_dashboard_lists_a_volume_whose_io_fails_as_not_healthy(cluster, work_di
 def test_dashboard_shows_guests_and_explains_each_volume(cluster):
     cluster.create_volume("limited", "1G", "--iops-limit", 50)
     cluster.create_volume("idle", "1M", "--count", 20)
+    cluster.run("snapshot", "create", "idle0@base")
+    cluster.run("volume", "clone", "idle0@base", "copy")
     api = AdminApi(cluster)
     cluster.create_volume("steady")
     with run_writer(cluster, "limited"), run_writer(cluster, "steady", 1, "4k", "--rate_iops=20"), \
@@ -111,6 +113,8 @@ def test_dashboard_shows_guests_and_explains_each_volume(cluster):
         assert get_text(browser, "#racks .server") == "1,4,2,3"
 
         wait_for_text(browser, "#volume-note", "The first 15")
+        wait_for_text(browser, "#volume-rows", "clone of idle0@base")
+        wait_for_text(browser, "#volume-rows", "1, with 0")
         browser.find_element("id", "search").send_keys("IMit")
         wait_for_text(browser, "#volume-rows", "for its limit of 50 IOPS")
         assert count_elements(browser, "#volume-rows tr") == 1

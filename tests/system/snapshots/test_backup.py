@@ -4,18 +4,20 @@ import json
 import os
 import random
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
 import pytest
 
-from cluster import GIB, MIB, Cluster, run_program
+from cluster import GIB, MIB, Cluster, run_program, wait_until
 from guest_files import start_file_writer, wait_for_writes
 from virtual_machine import VirtualMachine
 
 pytestmark = pytest.mark.host_environment
 
 BLOCK_SIZE = 4096
+CONNECTION_METRIC = "gateway_connections"
 
 
 def assert_image_matches(cluster: Cluster, image: Path, snapshot: str) -> None:
@@ -79,6 +81,28 @@ def test_increment_of_largest_volume_is_valid(cluster: Cluster, work_directory: 
     reader.connect_systemd_socket_activation(["qemu-nbd", "-r", "-f", "qcow2", str(image)])
     assert reader.pread(len(data), offset) == b"x" * BLOCK_SIZE + data[BLOCK_SIZE:]
     reader.shutdown()
+
+
+def test_increment_continues_after_a_restart_of_the_gateway(cluster: Cluster,
+                                                            work_directory: Path) -> None:
+    """The bandwidth limit keeps the export from ending before the restart."""
+    image = work_directory / "b.qcow2"
+    cluster.create_volume("v", "4M")
+    cluster.run("snapshot", "create", "v@a")
+    with cluster.connect("v") as guest:
+        guest.pwrite(os.urandom(4 * MIB), 0)
+    cluster.run("snapshot", "create", "v@b")
+    cluster.run("volume", "update", "v", "--bandwidth-limit", 1)
+    with ThreadPoolExecutor() as executor:
+        export = executor.submit(cluster.run, "snapshot", "export", "v@b", image, "--since", "a")
+        wait_until(lambda: export.done() or cluster.get_metric("gateway-1", CONNECTION_METRIC) == 2,
+                   "the export has a connection for the changes and one for the data")
+        cluster.kill("gateway-1")
+        assert not export.done() and not image.exists()
+        cluster.run("volume", "update", "v", "--bandwidth-limit", 0)
+        cluster.start("gateway-1")
+        export.result()
+    assert_image_matches(cluster, image, "v@b")
 
 
 def test_dirty_bitmap_lists_writes_and_trims(cluster: Cluster) -> None:

@@ -1,6 +1,7 @@
 #include "gateway/parent_reader.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/block.h"
 #include "base/probe.h"
@@ -32,7 +33,7 @@ Buffer concatenate_data(const IoResult& result) {
   Buffer whole = Buffer::allocate(size);
   std::byte* position = whole.data();
   for (const Buffer& buffer : result.data) {
-    position = std::ranges::copy(buffer.get_bytes(), position).out;
+    position = std::copy_n(buffer.data(), buffer.size(), position);
   }
   return whole;
 }
@@ -102,8 +103,7 @@ void ParentReader::read(Interval range, Completion completion) {
   const auto copy_block = [data, range](std::uint64_t block, ByteSpan bytes) {
     const std::uint64_t begin = std::max(range.begin, block * kBlockSize);
     const std::uint64_t end = std::min(range.end, (block + 1) * kBlockSize);
-    std::ranges::copy(bytes.subspan(begin % kBlockSize, end - begin),
-                      data.data() + (begin - range.begin));
+    std::memcpy(data.data() + (begin - range.begin), &bytes[begin % kBlockSize], end - begin);
   };
   std::vector<std::uint64_t> missing_blocks;
   for (std::uint64_t block = blocks.begin; block < blocks.end; ++block) {

@@ -47,7 +47,7 @@ void continue_query(BlockQuery& query, const FetchedBlocks& fetched);
 class BlockClient {
  public:
   // The error is kTimeout without a reply, kCorruption if the peer cannot supply the blocks, and
-  // kFailedPrecondition if it has a newer layout than the query.
+  // kFailedPrecondition if it has a newer layout than a repair, or gets one during its scan.
   using Completion = std::move_only_function<void(Result<FetchedBlocks>)>;
 
   BlockClient(EventLoop& loop, Transport& transport)

@@ -28,9 +28,16 @@ bool is_valid(const proto::BlockRequest& request) {
           (request.omit_data() && request.omit_data_extents()));
 }
 
-Layer get_requested_layer(const proto::BlockRequest& request) {
+// A retained replica may never learn of a newer layout before its backfill. The versions that it
+// lacks then lie in one layer of `log`. A repair needs exactly the requester's layer.
+Layer select_layer(const ReplicaLog& log, const proto::BlockRequest& request) {
   IntervalSet versions = decode_intervals(request.layer_versions()).intersect({kVersionRange});
-  return versions.empty() ? Layer() : Layer{std::move(versions), request.layout_index()};
+  Layer layer = versions.empty() ? Layer() : Layer{std::move(versions), request.layout_index()};
+  if (request.is_repair() || log.get_layout().index <= layer.layout_index) {
+    return layer;
+  }
+  count_probe("chain.older_layout_served");
+  return log.get_layer(layer.get_first_version());
 }
 
 // Returns whether `log` may hold discarded writes under versions that the request selects.
@@ -224,7 +231,7 @@ void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback 
                 make_error(ErrorCode::kNotFound, "volume={}", volume), std::move(callback));
     return;
   }
-  Layer layer = get_requested_layer(request.message);
+  Layer layer = select_layer(*replica->find_log(), request.message);
   ScanRequest scan{.range = {request.message.first_block(), request.message.end_block()},
                    .versions = decode_intervals(request.message.versions()),
                    .max_block_count = limits.block_count,
@@ -253,6 +260,7 @@ void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback 
       scan.versions = covered_versions;
     }
   }
+  scan.versions.remove_all(replica->find_log()->get_layout().discarded_versions);
   context_.store.scan(
       volume, std::move(scan),
       lifetime_.guard([this, request = std::move(request), limits,

@@ -231,6 +231,50 @@ TEST_F(SnapshotTest, ReturningMemberCopiesOnlyWhatItMissedAndNoRevertDiscarded) 
   EXPECT_EQ(count_used_blocks(2), 6);
 }
 
+// A replica with the maximum number of gaps cannot rejoin before that.
+TEST_F(SnapshotTest, RetainedReplicaIsBackfilledFromASourceWithANewerTable) {
+  start_chain();
+  write_blocks("aaaa");
+  chain_.change_chain({0, 1});
+  write_blocks("bb");
+  create_snapshot(1);
+  write_blocks("c.");
+  create_snapshot(2);
+  write_blocks("xxx");
+  chain_.change_chain({0, 1, 2});
+  chain_.change_chain({0, 1});
+  force_revert(2);
+  delete_snapshot(1);
+  write_blocks("   d");
+  create_snapshot(3);
+
+  EXPECT_EQ(run_grant(2), 1);
+
+  chain_.change_chain({0, 1, 2});
+  EXPECT_EQ(run_grant(2), 1);
+  EXPECT_EQ(read_blocks(2, 2), "c.aa");
+  EXPECT_EQ(read_blocks(2, 3), "c.ad");
+  EXPECT_EQ(count_used_blocks(2), 4);
+}
+
+TEST_F(SnapshotTest, ReadWaitsForARevertThatTheTailMayHaveCommitted) {
+  start_chain();
+  create_snapshot(1);
+  write_blocks("x");
+  proto::SnapshotRequest request = make_request();
+  request.mutable_change()->set_revert_id(1);
+  request.set_ignores_owner(true);
+  chain_.get_world().run_for(3s);
+  chain_.get_disk(2).get_faults() = {.min_latency = 3s, .max_latency = 3s};
+  ASSERT_FALSE(chain_.send_snapshot_request(request).has_value());
+
+  chain_.send_read(0, 0);
+  chain_.get_world().run_for(500ms);
+
+  EXPECT_FALSE(chain_.has_read_reply(0));
+  EXPECT_TRUE(chain_.get_world().run_until([this] { return chain_.has_read_reply(0); }, 30s));
+}
+
 TEST_F(SnapshotTest, RevertClosesTheGapsOfAPartialMember) {
   start_chain();
   write_blocks("aa");

@@ -179,8 +179,28 @@ The same reader compared the diffs of the system tests, the simulator's scenario
 | `DeleteOrderTest`, one `SpaceReserveTest` and the rollback after a restart have other delays or timeouts | They change the setup, and no assertion. |
 | `test_format_gate.py` deletes a gateway's `clients` file before it starts 0.2.1 there | That release cannot read the file. The test is about its refusal by the config service. |
 
+## Exclusions
+
+The author of the outage verdict, who wrote none of this change, reviewed it.
+
+| Change | Verdict |
+|---|---|
+| `wait_until_dropped` in `operator_rollback.cc` demanded the drop in the committed record as soon as a read had finished. It now waits for it while an exclusion exists, for up to 5 s | As strict without an exclusion. With one it still demands the committed drop by the closure, and service before that. A successor serves before its commit by design. |
+| The monitor of I1 also refuses an exclusion's activation whose base is not the last activation | Stricter. The monitor of I5 is unchanged. |
 ## The advice after a power loss
 
 | Change | Verdict |
 |---|---|
 | Two tests of `rollback_test.cc` and one of `test_old_disks.py` expect the advice `server skip` instead of `server remove` | The product's advice has changed. They still compare the whole command, and their assertions on the removal are unchanged. |
+
+## The drill's steady baseline
+
+| Change | Verdict of two readers |
+|---|---|
+| `untouched_latency` is not applicable if the p99 of the baseline's halves differ by over 1.5x | Stricter for passes: none is left against such a baseline, and no failure becomes a pass. A phase between 1.2x the whole baseline and 1.2x its slower half used to fail, and now has no verdict. Above that, or without a request, it still fails. |
+## NVMe/TCP
+
+| Change | Verdict |
+|---|---|
+| `check_files` accepts a kernel line about a readahead that Linux dropped at a controller reset | As strict for every other line. The test now provokes that case, compares the reader's data, and requires that the gateway has failed no request since its last restart. |
+| `test_service_user_exports_before_gateway_is_restarted` removes `nvme_address` from the cluster file before it runs 0.2.1 | The assertions are unchanged, and the file is then as during an upgrade. |

@@ -20,6 +20,7 @@ struct CommandContext {
 
   AdminClient& client;
   bool is_json = false;
+  const ClusterConfig& cluster;
 };
 
 // A subcommand whose options fill in `request`.
@@ -78,6 +79,8 @@ void add_volume_commands(CLI::App& program);
 void add_snapshot_commands(CLI::App& program);  // Also volume clone and flatten.
 void add_server_commands(CLI::App& program);
 void add_tenant_commands(CLI::App& program);
+void add_token_commands(CLI::App& program);
+void add_backup_commands(CLI::App& program);
 void add_recovery_commands(CLI::App& program);
 void add_status_command(CLI::App& program);
 

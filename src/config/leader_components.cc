@@ -8,6 +8,8 @@ namespace {
 void update_server_record(proto::ServerRecord& record, const proto::Registration& registration) {
   record.set_address(registration.address());
   record.set_host(registration.host());
+  record.set_device(registration.device());
+  record.set_version(registration.version());
   record.set_row(registration.row());
   record.set_rack(registration.rack());
   if (registration.disk_id() != 0) {
@@ -43,7 +45,15 @@ LeaderComponents::LeaderComponents(const ReplicaContext& context,
            chains.get_table(),
            format_gate,
            context.counters},
-      transport_(context.transport) {}
+      transport_(context.transport) {
+  chains.set_load_source([this](VolumeId id) {
+    const auto& volumes = registry.get_guests().volumes;
+    const auto entry = volumes.find(id);
+    const LoadMetrics metrics = entry != volumes.end() ? entry->second.metrics : LoadMetrics();
+    return VolumeLoad{metrics[std::to_underlying(LoadMetric::kIops)],
+                      metrics[std::to_underlying(LoadMetric::kBandwidth)]};
+  });
+}
 
 void LeaderComponents::apply_heartbeat(NodeId server, proto::Heartbeat heartbeat) {
   const ServerState& state = health.get_server(server);

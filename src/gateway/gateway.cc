@@ -5,7 +5,9 @@
 
 #include "base/block.h"
 #include "base/probe.h"
+#include "base/version.h"
 #include "gateway/clone_attachment.h"
+#include "gateway/credential_uses.h"
 #include "gateway/flatten_step.h"
 #include "gateway/parent_reader.h"
 #include "gateway/snapshot_attachment.h"
@@ -260,9 +262,11 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
     monitor_.get_peers().handle_message(sender, type, body);
     handle_storage_message(sender, type, std::move(body));
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kLeaseRevocation) {
-    const auto revocation = body.take_value<LeaseRevocation>();
-    if (VolumeClient* client = revocation ? find_client(revocation->volume) : nullptr) {
-      client->handle_lease_revocation(sender, *revocation);
+    handle_lease_revocation(sender, std::move(body));
+  } else if (get_role(sender) == Role::kConfig && type == MessageType::kExclusionNotice) {
+    if (auto notice = parse_protobuf<proto::ExclusionNotice>(body)) {
+      context_.exclusion.handle_notice(*std::move(notice));
+      check_progress();
     }
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kCommitQuery) {
     if (auto query = body.take_value<CommitQuery>()) {
@@ -327,6 +331,20 @@ void Gateway::handle_storage_message(NodeId sender, MessageType type, Buffer bod
       count_probe("gateway.chain_update_from_server");
       handle_volume(*record);
     }
+  } else if (type == MessageType::kLeaseRevocation) {
+    handle_lease_revocation(sender, std::move(body));
+  } else if (type == MessageType::kExclusionRefusal) {
+    const auto request = body.take_value<ExclusionRequest>();
+    if (VolumeClient* client = request ? find_client(request->volume) : nullptr) {
+      client->handle_exclusion_refusal();
+    }
+  }
+}
+
+void Gateway::handle_lease_revocation(NodeId sender, Buffer body) {
+  const auto revocation = body.take_value<LeaseRevocation>();
+  if (VolumeClient* client = revocation ? find_client(revocation->volume) : nullptr) {
+    client->handle_lease_revocation(sender, *revocation);
   }
 }
 
@@ -477,13 +495,16 @@ void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange&
 void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
   monitor_.get_peers().send_report();
   report.set_host(host_);
+  report.set_version(kVersion);
   report.set_certificate_expiry_time(certificate_expiry_time_);
   if (take_refused_identities_) {
     for (const std::string& identity : take_refused_identities_()) {
       report.add_refused_identities(identity);
     }
   }
+  CredentialUseCounter credential_uses(report);
   for (const VolumeId volume : list_volume_ids()) {
+    credential_uses.add_clients(volume, clients_.at(volume)->get_clients());
     clients_.at(volume)->collect_activity(interval, report);
   }
 }

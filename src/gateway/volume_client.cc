@@ -85,6 +85,26 @@ void VolumeClient::add_reference() {
   }
 }
 
+std::shared_ptr<const void> VolumeClient::track_wait(VolumeId export_id) {
+  if (tracked_waits_.size() == tracked_waits_.capacity()) {
+    std::erase_if(tracked_waits_, [](const auto& wait) { return wait.expired(); });
+    tracked_waits_.reserve(2 * tracked_waits_.size());
+  }
+  const auto wait =
+      std::make_shared<const std::pair<VolumeId, TimePoint>>(export_id, context_.loop.get_time());
+  tracked_waits_.push_back(wait);
+  return wait;
+}
+
+Duration VolumeClient::get_tracked_time(absl::FunctionRef<bool(VolumeId)> is_selected) const {
+  for (const auto& weak_wait : tracked_waits_) {
+    if (const auto wait = weak_wait.lock(); wait != nullptr && is_selected(wait->first)) {
+      return context_.loop.get_time() - wait->second;
+    }
+  }
+  return 0ns;
+}
+
 void VolumeClient::add_spec_callback(const std::shared_ptr<Callback>& callback) {
   std::erase_if(spec_callbacks_, [](const auto& earlier) { return earlier.expired(); });
   spec_callbacks_.push_back(callback);
@@ -425,7 +445,7 @@ void VolumeClient::dispatch_requests() {
     busy_callback_();
   }
   // Also for a read, which needs a lease from every member.
-  if (was_idle && is_stall_predicted()) {
+  if (was_idle && !try_request_successor(0ns) && is_stall_predicted()) {
     send_stall_report(context_.loop.get_time(), 0ns);
   }
 }
@@ -466,11 +486,14 @@ bool VolumeClient::check_rate_limits(TimePoint now) {
 
 template <typename Window>
 bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) {
-  if (waiting.empty() || !window.can_admit(waiting.front())) {
+  auto request = waiting.begin();
+  if (request != waiting.end() && !window.can_admit(*request)) {
+    request = find_overtaking_request(waiting);
+  }
+  if (request == waiting.end() || !window.can_admit(*request)) {
     return false;
   }
   const TimePoint now = context_.loop.get_time();
-  const auto request = waiting.begin();
   if (!request->is_prepaid && !check_rate_limits(now)) {
     return false;
   }
@@ -693,13 +716,16 @@ Duration VolumeClient::get_waiting_time(TimePoint now) {
       arrival_time = std::min(arrival_time, session.get_open_wait_time());
     }
   }
-  return std::max(now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns);
+  return std::max({now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns,
+                   get_tracked_time([this](VolumeId id) { return id == get_spec().id(); })});
 }
 
 bool VolumeClient::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
   return std::ranges::any_of(context_.volumes, [&](VolumeClient* other) {
-    return other != this && is_selected(other->get_spec().id()) &&
-           other->get_waiting_time(context_.loop.get_time()) >= kDelayedRequestAge;
+    return other != this &&
+           (other->get_tracked_time(is_selected) >= kDelayedRequestAge ||
+            (is_selected(other->get_spec().id()) &&
+             other->get_waiting_time(context_.loop.get_time()) >= kDelayedRequestAge));
   });
 }
 
@@ -728,6 +754,9 @@ void VolumeClient::report_stall(TimePoint now) {
   const Duration age = now - start_time;
   stall_age_ = age;
   set_stalled(age >= kStallThreshold || is_interrupted);
+  if (has_unanswered_message() && try_request_successor(age)) {
+    return;
+  }
   if (start_time > probe_time_ && context_.monitor.is_overdue(age)) {
     probe_time_ = now;
     context_.monitor.probe_chain(record_);
@@ -757,6 +786,19 @@ bool VolumeClient::is_stall_predicted() {
     count_probe("gateway.stall_predicted");
   }
   return is_predicted;
+}
+
+bool VolumeClient::try_request_successor(Duration age) {
+  if (!context_.exclusion.try_request_change(record_, age, requested_exclusion_epoch_)) {
+    return false;
+  }
+  next_report_time_ = context_.loop.get_time() + kStallReportInterval;
+  return true;
+}
+
+void VolumeClient::handle_exclusion_refusal() {
+  next_report_time_ = context_.loop.get_time();
+  report_stall(next_report_time_);
 }
 
 void VolumeClient::send_stall_report(TimePoint now, Duration age) {

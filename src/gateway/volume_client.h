@@ -56,9 +56,10 @@ class VolumeClient final : private ClientSession::Handler {
   void connect_to_members(ConnectionKeeper& keeper);
   // Sends the control requests, and as many fragments as the windows and the rate limits allow.
   void dispatch_requests() override;
-  void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {
-    read_window_.handle_lease_revocation(leader, revocation);
+  void handle_lease_revocation(NodeId sender, const LeaseRevocation& revocation) {
+    read_window_.handle_lease_revocation(sender, revocation);
   }
+  void handle_exclusion_refusal();
   void handle_connection_closed(NodeId server);
   // Handles timeouts and reports a stall. Returns false once no message is unanswered.
   bool check_progress(TimePoint now);
@@ -73,6 +74,9 @@ class VolumeClient final : private ClientSession::Handler {
   void remove_reference() { --reference_count_; }
   // Takes a valid read, query or fill that belongs to no attachment. Its completion always runs.
   void submit_internal_request(GuestRequest request);
+  // While the result exists, a guest of this volume or of its snapshot `export_id` counts as
+  // waiting for a request that is not its own, such as the read of a parent.
+  [[nodiscard]] std::shared_ptr<const void> track_wait(VolumeId export_id);
   // Runs `callback`, if it still exists, after each change of the spec.
   void add_spec_callback(const std::shared_ptr<Callback>& callback);
 
@@ -128,6 +132,8 @@ class VolumeClient final : private ClientSession::Handler {
 
   // Returns the age of the oldest guest request, without its wait for the rate limits.
   Duration get_waiting_time(TimePoint now);
+  // Returns the age of the oldest tracked wait of an export that `is_selected` accepts.
+  [[nodiscard]] Duration get_tracked_time(absl::FunctionRef<bool(VolumeId)> is_selected) const;
   // Calls `function` with the read window and with both windows of each client.
   template <typename Function>
   void for_each_window(Function function);
@@ -135,6 +141,7 @@ class VolumeClient final : private ClientSession::Handler {
   void report_stall(TimePoint now);
   [[nodiscard]] bool has_slow_member() const;
   bool is_stall_predicted();
+  bool try_request_successor(Duration age);
   void send_stall_report(TimePoint now, Duration age);
   void set_stalled(bool is_stalled);
 
@@ -152,7 +159,7 @@ class VolumeClient final : private ClientSession::Handler {
   bool expects_client_ = false;
   TimePoint detach_time_;
 
-  GuestRequestList waiting_reads_;  // The first guest request may have fragments in the window.
+  GuestRequestList waiting_reads_;  // Any of them may have fragments in the window.
   GuestRequestList sent_requests_;
   GuestRequestList cancelled_requests_;
   Timer cancellation_timer_;
@@ -170,6 +177,8 @@ class VolumeClient final : private ClientSession::Handler {
   };
   std::unique_ptr<InternalRequests> internal_;  // Null until there is one.
   std::size_t reference_count_ = 0;
+  // Oldest first. Each has its export's id and its start time.
+  std::vector<std::weak_ptr<const std::pair<VolumeId, TimePoint>>> tracked_waits_;
   std::vector<std::weak_ptr<Callback>> spec_callbacks_;
 
   std::vector<std::weak_ptr<Callback>> probe_callbacks_;  // For the next probe.
@@ -186,6 +195,7 @@ class VolumeClient final : private ClientSession::Handler {
   bool is_stalled_ = false;
   Duration stall_age_{};
   TimePoint next_report_time_;
+  Epoch requested_exclusion_epoch_ = 0;
   TimePoint probe_time_ = TimePoint::min();  // Requests that started earlier need no probes.
   bool has_reported_slow_member_ = false;
   bool has_reported_long_stall_ = false;  // In this epoch; long enough for the leader to act.

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -45,6 +46,13 @@ struct ServerView {
   bool is_in_maintenance = false;  // Not replaced while unreachable, and gets no new replica.
   bool is_held_down = false;       // Flapping, slow or stopping: joins no chain for now.
 };
+
+// The current requests of a volume's guests.
+struct VolumeLoad {
+  double requests_per_second = 0;
+  double bytes_per_second = 0;
+};
+using VolumeLoadSource = std::function<VolumeLoad(VolumeId)>;
 
 // What a new leader continues from, so that elections postpone neither replacements nor the scrub.
 struct RecoveryProgress {
@@ -133,6 +141,12 @@ struct RecoveryStatus {
   bool is_correlated_fault = false;
   std::uint64_t running_grant_count = 0;
   std::uint64_t granted_bytes_per_second = 0;
+  // The budget of which the grants use the largest share: "zone", "rack R",
+  // "host of storage-N" or a server's id.
+  std::string binding_budget;
+  std::uint64_t binding_bytes_per_second = 0;
+  // By then, each volume with one copy gets a second. Empty if none waits for that.
+  std::optional<TimePoint> second_copy_time;
 
   std::uint64_t remaining_bytes = 0;  // Upper bound, including the copies that have not started.
   std::uint64_t sourceless_volume_count = 0;  // No full copy is reachable.

@@ -142,10 +142,14 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
     return;
   }
   const auto view = body.take_value<ReadView>();
-  if (ChainMember* member = find_member(table, *request)) {
-    if (request->max_interval_count == kRecordQuery) {
+  const Replica* replica = table.find_replica(request->volume);
+  if (ChainMember* member = replica == nullptr ? nullptr : replica->find_member(request->epoch)) {
+    // A hidden volume is reverted, so a gateway that is cut off must not use its live blocks.
+    if (const proto::Volume& record = replica->find_log()->get_activation();
+        request->max_interval_count == kRecordQuery ||
+        (record.spec().is_hidden() && view.value_or(ReadView()).snapshot_id == 0)) {
       send_protobuf(table.get_context().transport, sender, Lane::kData, MessageType::kChainUpdate,
-                    table.find_replica(request->volume)->find_log()->get_activation());
+                    record);
     }
     member->handle_read(sender, *request, view);
   } else if (!try_hold_request(
@@ -173,6 +177,18 @@ void dispatch_change_reply(ReplicaTable& table, NodeId sender, const Buffer& bod
     if (Replica* replica = table.find_replica(reply->volume_id())) {
       replica->handle_change_reply(sender, *reply);
     }
+  }
+}
+
+void dispatch_exclusion_message(ReplicaTable& table, NodeId gateway, MessageType type,
+                                Buffer body) {
+  if (type == MessageType::kExclusionRequest) {
+    if (const auto request = body.take_value<ExclusionRequest>()) {
+      table.get_exclusion().handle_gateway_request(gateway, *request);
+    }
+  } else if (type == MessageType::kLeaseRevocationReply) {
+    dispatch_to_replica<LeaseRevocation>(table, body,
+                                         std::mem_fn(&Replica::handle_lease_revocation_reply));
   }
 }
 
@@ -271,7 +287,9 @@ void dispatch_message(ReplicaTable& table, NodeId sender, Lane lane, MessageType
     answer_probe(table, sender, body);
   } else if (type == MessageType::kProbeRequest) {
     probe_members(table, sender, std::move(body));
-  } else if (role == Role::kStorage) {
+  } else if (role == Role::kGateway) {
+    dispatch_exclusion_message(table, sender, type, std::move(body));
+  } else {
     dispatch_peer_message(table, sender, type, std::move(body));
   }
 }

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "config/chains/attachments.h"
 #include "config/common/admin_operation.h"
+#include "config/status/credential_clients.h"
 
 namespace catena::config {
 namespace {
@@ -392,10 +393,26 @@ std::vector<Problem> list_guest_problems(const ZoneView& zone) {
   }
   add_certificate_problem(zone, problems);
   add_lost_credential_problem(zone, problems);
+  add_credential_problems(zone, problems);
   if (std::optional<Problem> problem = find_latency_problem(zone)) {
     problems.push_back(*std::move(problem));
   }
   return problems;
+}
+
+std::string_view find_io_problem(const ZoneView& zone, const VolumeState& volume) {
+  for (const IncidentKind& kind : kIncidentKinds) {
+    if ((zone.guests.*kind.incidents).contains(volume.id)) {
+      return kind.name;
+    }
+  }
+  // Its last owner or client stays known while a gateway is down.
+  std::vector<NodeId> gateways = zone.gateways.list_lost_gateways(volume.id, kDistantPast);
+  std::ranges::copy(list_attached_gateways(zone.chains, volume), std::back_inserter(gateways));
+  return std::ranges::any_of(gateways,
+                             [&](NodeId id) { return zone.registry.find_outage(id).has_value(); })
+             ? "gateway_unreachable"
+             : "";
 }
 
 std::vector<Problem> explain_guest_io(const ZoneView& zone, const VolumeState& volume) {

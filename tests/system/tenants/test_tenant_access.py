@@ -43,7 +43,7 @@ class TlsClient:
     def write_random_key(self) -> None:
         (self.directory / "keys.psk").write_text(f"{self.identity}:{os.urandom(32).hex()}\n")
 
-    def connect(self, volume: str, is_listing: bool = False) -> Any:
+    def connect(self, volume: str, is_listing: bool = False, is_local: bool = False) -> Any:
         handle = nbd.NBD()
         handle.set_opt_mode(is_listing)
         handle.set_tls(nbd.TLS_REQUIRE)
@@ -52,8 +52,12 @@ class TlsClient:
             handle.set_tls_psk_file(str(self.directory / "keys.psk"))
         else:
             handle.set_tls_certificates(str(self.directory))
-        handle.set_export_name("" if is_listing else self.cluster.get_pinned_name(volume))
-        handle.connect_tcp(*self.address.rsplit(":", 1))
+        handle.set_export_name(volume if is_listing or "@" in volume
+                               else self.cluster.get_pinned_name(volume))
+        if is_local:
+            handle.connect_unix(self.cluster.get_node("gateway-1")["nbd_socket"][:-4] + "tls")
+        else:
+            handle.connect_tcp(*self.address.rsplit(":", 1))
         return handle
 
     def list_volumes(self) -> list[str]:
@@ -95,6 +99,20 @@ def test_credential_opens_and_lists_only_its_tenants_volumes(cluster: Cluster, m
     client.run_qemu_io("alpha0", "read -P 7 0 1M", priority="NORMAL:-VERS-TLS1.3")
 
 
+def test_snapshot_has_the_tenant_of_its_volume(cluster: Cluster) -> None:
+    """The operator's clone for another tenant opens the data, but not the snapshot."""
+    owner, other = (TlsClient(cluster, "psk", f"{tenant}-host", tenant)
+                    for tenant in ("alpha", "beta"))
+    owner.run_qemu_io("alpha0", "write -P 7 0 4k")
+    cluster.run("snapshot", "create", "alpha0@base")
+    cluster.run("volume", "clone", "alpha0@base", "copy", "--tenant", "beta")
+    assert owner.connect("alpha0@base").pread(4096, 0) == b"\7" * 4096
+    assert other.connect("copy").pread(4096, 0) == b"\7" * 4096
+    for client, name in ((other, "alpha0@base"), (owner, "copy")):
+        with pytest.raises(nbd.Error, match="no export named"):
+            client.connect(name)
+
+
 @pytest.mark.parametrize("method", METHODS)
 def test_revocation_closes_only_that_credentials_connections(cluster: Cluster, method: str) -> None:
     revoked = TlsClient(cluster, method, "host1", "alpha")
@@ -102,12 +120,36 @@ def test_revocation_closes_only_that_credentials_connections(cluster: Cluster, m
     revoked_handles = [revoked.connect(f"alpha{index}") for index in range(4)]
     other_handle = other.connect("alpha0")
 
-    cluster.run("credential", "revoke", "host1")
+    cluster.run("credential", "revoke", "host1", "--force")
     for handle in revoked_handles:
         wait_until(lambda: is_disconnected(handle), "the gateway closes the connection")
     with pytest.raises(nbd.Error):
         revoked.connect("alpha0")
     other_handle.pwrite(bytes(512), 0)
+
+
+def wait_for_problem(cluster: Cluster, kind: str) -> str:
+    return str(wait_until(lambda: [problem["reason"] for problem in cluster.get_status()["problems"]
+                                   if problem["kind"] == kind], f"status reports {kind}")[0])
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_credential_in_use_needs_force_and_its_stopped_clients_are_reported(
+        cluster: Cluster, method: str) -> None:
+    client = TlsClient(cluster, method, "host1", "alpha")
+    handle = client.connect("alpha0", is_local=True)
+    (credential,) = wait_until(lambda: [entry for entry in cluster.run_json("credential", "list")
+                                        if entry["client_count"]], "the client is listed")
+    assert (credential["gateways"], credential["volumes"]) == (["gateway-1"], ["alpha0"])
+    assert "1 client on gateway-1" in cluster.run_failing("credential", "revoke", "host1")
+    handle.pwrite(bytes(512), 0)
+
+    cluster.run("credential", "revoke", "host1", "--force")
+    assert "1 client on gateway-1" in wait_for_problem(cluster, "credential_revoked")
+    with pytest.raises(nbd.Error):
+        client.connect("alpha0")
+    assert "'host1', which is revoked" in wait_for_problem(cluster, "credential_refused")
+    assert cluster.get_status()["summary"]["level"] != "ok"
 
 
 def test_gateway_that_is_cut_off_from_the_config_service_applies_a_revocation(
@@ -132,7 +174,7 @@ def test_gateway_that_is_cut_off_from_the_config_service_applies_a_revocation(
         for proxy in proxies:
             proxy.close()
 
-        cluster.run("credential", "revoke", "host1")
+        cluster.run("credential", "revoke", "host1", "--force")
         wait_until(lambda: is_disconnected(revoked_handle), "the gateway closes the connection")
         with pytest.raises(nbd.Error):
             revoked.connect("alpha0")

@@ -16,7 +16,7 @@ from pathlib import Path
 from systems import (DEFAULT_BINARY, VOLUME_NAMES, CatenaCluster, Condition, NbdLoad, Workload,
                      run_program, start_catena, start_ceph)
 
-CONDITION = Condition(volume_size_mib=256, capacity_mib=3584)
+CONDITION = Condition()
 SNAPSHOT_COUNT = 100
 WRITES = Workload(warmup_seconds=0)
 READS = Workload(read_fraction=1)

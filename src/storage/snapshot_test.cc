@@ -360,6 +360,26 @@ TEST_F(SnapshotTest, FullStoreOverwritesOnlyTheOpenLayerUntilADeletion) {
   EXPECT_EQ(chain_.write_block(3, 'c'), ReplyStatus::kOk);
 }
 
+TEST_F(SnapshotTest, TrimsThatFillTheMapAreRefusedUntilADeletion) {
+  start_chain();
+  write_blocks("a");
+  create_snapshot(1);
+  const auto trim_block = [this](std::uint64_t block) {
+    return send_write(Operation::kZero, block * kBlockSize, kBlockSize, 0);
+  };
+  std::uint64_t block = 2;
+  for (; trim_block(block) == ReplyStatus::kOk; block += 2) {
+    ASSERT_LT(block, 1'000'000);
+  }
+  EXPECT_EQ(trim_block(block), ReplyStatus::kNoSpace);
+  EXPECT_EQ(chain_.write_block(0, 'b'), ReplyStatus::kOk);
+
+  ASSERT_EQ(delete_snapshot(1), "");
+
+  EXPECT_EQ(count_used_blocks(2), 1);
+  EXPECT_EQ(trim_block(block), ReplyStatus::kOk);
+}
+
 TEST_F(SnapshotTest, CloneFillsOnlyUnwrittenBlocks) {
   chain_.make_clone();
   start_chain();

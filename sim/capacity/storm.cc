@@ -40,6 +40,7 @@ class Storm {
         redundancy_(zone_) {
     world_.run_for(kStartDuration);
     load_.emplace(zone_, options.load);
+    create_snapshots();
     choose_victims();
     start_time_ = world_.get_time();
     onset_time_ = start_time_ + std::chrono::seconds(kBaselineSeconds);
@@ -69,6 +70,15 @@ class Storm {
 
  private:
   enum Period : std::uint8_t { kBaseline, kOnset, kOutage, kHeal, kPeriodCount };
+
+  void create_snapshots() {
+    for (std::uint32_t number = 0; number < options_.snapshots_per_volume; ++number) {
+      for (const auto& [name, id] : redundancy_.get_metadata().get_volume_names()) {
+        zone_.execute_request(
+            fmt::format("create_snapshot {{ name: '{}' snapshot: 's{}' }}", name, number));
+      }
+    }
+  }
 
   void choose_victims() {
     const ZoneOptions& zone = options_.zone;

@@ -11,6 +11,7 @@ struct StormOptions {
   std::uint64_t seed = 1;
   ZoneOptions zone;
   LoadOptions load;
+  std::uint32_t snapshots_per_volume = 0;
   double share = 0.3;  // Of the hosts.
   Duration fault_duration = 10s;
   bool is_restart = false;       // The servers crash and restart, instead of being cut off.

@@ -27,6 +27,7 @@ void add_options(CLI::App& program, StormOptions& options) {
   program.add_option("--volumes-per-server", options.load.volumes_per_server)
       ->check(CLI::PositiveNumber);
   program.add_option("--volume-blocks", options.load.volume_blocks)->check(CLI::PositiveNumber);
+  program.add_option("--snapshots", options.snapshots_per_volume, "Of each volume");
   program.add_option("--capacity", options.zone.capacity_bytes, "Of each server")
       ->transform(CLI::AsSizeValue(false));
   program.add_option("--rate", options.load.requests_per_server, "Requests per second and server")

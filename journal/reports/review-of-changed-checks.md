@@ -204,3 +204,13 @@ The author of the outage verdict, who wrote none of this change, reviewed it.
 |---|---|
 | `check_files` accepts a kernel line about a readahead that Linux dropped at a controller reset | As strict for every other line. The test now provokes that case, compares the reader's data, and requires that the gateway has failed no request since its last restart. |
 | `test_service_user_exports_before_gateway_is_restarted` removes `nvme_address` from the cluster file before it runs 0.2.1 | The assertions are unchanged, and the file is then as during an upgrade. |
+
+## Snapshots
+
+| Change | Verdict of a second model |
+|---|---|
+| I1 does not look for the record of a fill, which may have none | At first it checked nothing about fills. It now requires that the index in the reply has committed. |
+| The damage phase scans each layer | As strict for volumes without snapshots. With snapshots it is a gap: `EIO` is also allowed in the live volume for a block that only a frozen layer has lost, and for one that only a surplus replica had intact. |
+| The space oracle counts the blocks of snapshots too | As strict. |
+| `MergeUnderWritesSurvivesPowerLosses` turns the pacing of merges off | As strict: it runs as it did before there was any. |
+| The table accepts a revert to a hidden snapshot | As strict for users, whom the leader refuses. |

@@ -168,13 +168,19 @@ void InvariantMonitor::check_write_reply(NodeId server, const WriteReply& reply)
     return;
   }
   const RequestState& request = requests_.at({reply.session_token, reply.request_number});
+  if (const VolumeState& volume = volumes_[reply.volume]; request.is_fill) {
+    require(!volume.model.is_exact || reply.commit_index <= volume.model.get_last_index(),
+            "I1: {} acknowledged a fill of volume={} before the commit of index={}", server,
+            reply.volume, reply.commit_index);
+    return;
+  }
   // A duplicate is acknowledged in a later epoch than the one that stored it.
   const bool is_durable =
       std::ranges::any_of(volumes_[reply.volume].activations, [&](const auto& activation) {
         const auto [epoch, members] = activation;
         return epoch >= request.first_epoch && (members & ~request.durable_servers) == 0;
       });
-  require(is_durable || request.is_fill,
+  require(is_durable,
           "I1: {} acknowledged volume={} epoch={} request_number={} with durable_servers={:#b}",
           server, reply.volume, reply.epoch, reply.request_number, request.durable_servers);
 }

@@ -20,8 +20,8 @@ CONDITION = Condition()
 SNAPSHOT_COUNT = 100
 WRITES = Workload(warmup_seconds=0)
 READS = Workload(read_fraction=1)
-# Overwrites about 1% of each volume between two snapshots.
-LAYER_WRITES = Workload(rate=40000, warmup_seconds=0)
+# Overwrites about 0.5% of each volume between two snapshots.
+LAYER_WRITES = Workload(rate=13000, warmup_seconds=0)
 LAYER_SECONDS = 0.1
 
 Figures = dict[str, float]

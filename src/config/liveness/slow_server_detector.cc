@@ -75,7 +75,7 @@ void SlowServerDetector::Evidence::add_report(const LagReport& report) {
 }
 
 SlowServerDetector::SlowServerDetector(ServerTable& table)
-    : table_(table), noise_time_(table.get_time()), classification_timer_(table.loop) {
+    : table_(table), classification_time_(table.get_time()), classification_timer_(table.loop) {
   table.tolerance = table.options.failure_timeout / kUnmeasuredToleranceDivisor;
 }
 
@@ -126,14 +126,15 @@ void SlowServerDetector::classify_servers() {
   }
   const EvidenceMap uncorrected_evidence = collect_evidence({});
   const EvidenceMap evidence_map = collect_evidence(uncorrected_evidence);
-  update_domain_lags(evidence_map, now - noise_time_);
-  update_noise(uncorrected_evidence);
+  const Duration elapsed = now - std::exchange(classification_time_, now);
+  update_domain_lags(evidence_map, elapsed);
+  update_noise(uncorrected_evidence, elapsed);
   for (auto& [id, server] : table_.servers) {
     const auto entry = evidence_map.find(id);
     const Evidence evidence = entry == evidence_map.end() ? Evidence() : entry->second;
     server.lag = evidence.second.lag;
     if (is_commandable(server)) {
-      classify_reachable_server(server, evidence);
+      classify_reachable_server(server, evidence, elapsed);
     } else if (is_reachable(server)) {
       end_slowness(server);  // Its disk is lost.
     } else if (evidence.is_closed || evidence.first.lag >= table_.tolerance) {
@@ -254,7 +255,7 @@ SlowServerDetector::EvidenceMap SlowServerDetector::collect_evidence(
   return evidence;
 }
 
-void SlowServerDetector::update_noise(const EvidenceMap& evidence) {
+void SlowServerDetector::update_noise(const EvidenceMap& evidence, Duration elapsed) {
   absl::btree_map<NodeId, Duration> domain_lags;
   for (const auto& [id, entry] : evidence) {
     if (const auto server = table_.servers.find(id);
@@ -263,23 +264,30 @@ void SlowServerDetector::update_noise(const EvidenceMap& evidence) {
       lag = std::max(lag, entry.second.lag);
     }
   }
-  const TimePoint now = table_.get_time();
-  table_.noise = from_seconds(to_seconds(table_.noise) *
-                              get_decay(now - std::exchange(noise_time_, now), kNoiseWindow));
+  Duration lag{0};
   if (domain_lags.size() > max_slow_domain_count_) {
     std::vector<Duration> lags;
-    for (const auto& [domain, lag] : domain_lags) {
-      lags.push_back(lag);
+    for (const auto& [domain, domain_lag] : domain_lags) {
+      lags.push_back(domain_lag);
     }
     std::ranges::sort(lags, std::greater());
-    table_.noise = std::clamp(
-        lags[max_slow_domain_count_], table_.noise,
-        std::max(table_.noise, kMaxThreshold * table_.failure_timeout / kUnusualLagFactor));
+    lag = std::min(lags[max_slow_domain_count_],
+                   kMaxThreshold * table_.failure_timeout / kUnusualLagFactor);
   }
+  table_.noise =
+      std::max(lag, from_seconds(to_seconds(table_.noise) * get_decay(elapsed, kNoiseWindow)));
+  mean_noise_ = from_seconds(
+      std::lerp(to_seconds(lag), to_seconds(mean_noise_), get_decay(elapsed, kEvidenceLifetime)));
 }
 
 Duration SlowServerDetector::get_threshold() const {
   return std::max(table_.tolerance, kUnusualLagFactor * table_.noise);
+}
+
+// Busy processors make many servers lag briefly. Their peaks must not hide one that always lags.
+Duration SlowServerDetector::get_lasting_threshold() const {
+  return std::clamp(kUnusualLagFactor * mean_noise_, std::max(table_.tolerance, table_.noise),
+                    get_threshold());
 }
 
 void SlowServerDetector::update_domain_lags(const EvidenceMap& evidence, Duration elapsed) {
@@ -303,11 +311,19 @@ Duration SlowServerDetector::get_common_lag(NodeId suspect) const {
   return find_median(std::move(lags));
 }
 
-void SlowServerDetector::classify_reachable_server(ServerState& server, const Evidence& evidence) {
+void SlowServerDetector::classify_reachable_server(ServerState& server, const Evidence& evidence,
+                                                   Duration elapsed) {
   const TimePoint now = table_.get_time();
-  const Duration threshold = get_threshold();
+  const Duration threshold = get_lasting_threshold();
+  const Duration verdict_delay = kUnmeasuredVerdictDelay * table_.failure_timeout;
   if (server.lag < threshold * 3 / 4 || has_replication_backlog(server, evidence)) {
-    server.lag_start_time = kNever;
+    // A dip, or a gap in the reports, takes back only its own duration.
+    if (server.lag_start_time != kNever) {
+      server.lag_start_time = std::max(server.lag_start_time, now - verdict_delay) + (2 * elapsed);
+    }
+    if (server.lag_start_time >= now) {
+      server.lag_start_time = kNever;
+    }
   }
   if (server.lag < threshold / 2) {
     end_slowness(server);
@@ -319,13 +335,15 @@ void SlowServerDetector::classify_reachable_server(ServerState& server, const Ev
   }
   // Unless the lag is clearly unusual, only time shows whether the rest of the zone lags too.
   server.lag_start_time = std::min(server.lag_start_time, now);
-  const bool is_marginal = server.lag < table_.tolerance + get_common_lag(server.id);
+  const bool is_marginal =
+      server.lag < std::max(get_threshold(), table_.tolerance + get_common_lag(server.id));
   if ((!is_tolerance_measured_ || is_tolerance_capped_ || is_marginal) &&
-      now - server.lag_start_time < kUnmeasuredVerdictDelay * table_.failure_timeout) {
+      now - server.lag_start_time < verdict_delay) {
     return;
   }
   count_probe("config.slow_server_found");
   server.is_tested = true;
+  server.lag_start_time = kNever;
   verdicts_[server.id] = {.time = now};
   penalize_server(table_, server, kVerdictPenalty,
                   fmt::format("its answers to {} and {} were {:.0f} ms later than those of other "

@@ -56,11 +56,12 @@ class SlowServerDetector {
   [[nodiscard]] NodeId get_domain(NodeId node) const;
   void update_tolerance();
   [[nodiscard]] EvidenceMap collect_evidence(const EvidenceMap& observer_evidence) const;
-  void update_noise(const EvidenceMap& evidence);
+  void update_noise(const EvidenceMap& evidence, Duration elapsed);
   [[nodiscard]] Duration get_threshold() const;
+  [[nodiscard]] Duration get_lasting_threshold() const;
   void update_domain_lags(const EvidenceMap& evidence, Duration elapsed);
   [[nodiscard]] Duration get_common_lag(NodeId suspect) const;
-  void classify_reachable_server(ServerState& server, const Evidence& evidence);
+  void classify_reachable_server(ServerState& server, const Evidence& evidence, Duration elapsed);
   [[nodiscard]] bool has_replication_backlog(const ServerState& server,
                                              const Evidence& evidence) const;
   bool check_saturation(const ServerState& server);
@@ -78,7 +79,8 @@ class SlowServerDetector {
 
   bool is_tolerance_measured_ = false;
   bool is_tolerance_capped_ = false;  // Usual delays may then add up to it.
-  TimePoint noise_time_;
+  Duration mean_noise_{};             // Of the lag whose peak is ServerTable.noise.
+  TimePoint classification_time_;
   // The decaying peak of the lag that any one observer has reported, up to the tolerance.
   absl::btree_map<NodeId, Duration> domain_lags_;
 

@@ -267,8 +267,8 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
 void Leader::handle_tick() {
   const TimePoint now = zone_.get_time();
   const Duration lateness = now - std::exchange(tick_time_, now) - kScheduleInterval;
-  components_.health.check_servers(
-      std::max({lateness, host_.get_backlog_delay(), transport_.measure_receive_delay()}));
+  components_.health.check_servers(std::max(lateness, transport_.measure_receive_delay()),
+                                   host_.get_backlog_delay());
   if (zone_.chains.needs_new_term) {
     host_.request_resignation();
   }

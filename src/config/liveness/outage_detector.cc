@@ -88,8 +88,10 @@ void OutageDetector::record_heartbeat(ServerState& server) const {
   }
 }
 
-void OutageDetector::check_servers() {
-  check_polls();
+void OutageDetector::check_servers(Duration own_delay, Duration heartbeat_allowance) {
+  first_check_time_ = std::min(first_check_time_, table_.get_time());
+  peak_own_delay_ = std::max(peak_own_delay_, own_delay);
+  check_polls((2 * peak_own_delay_) + heartbeat_allowance);
   check_timeouts();
 }
 
@@ -124,11 +126,12 @@ void OutageDetector::check_timeouts() {
   }
 }
 
-void OutageDetector::check_polls() {
+void OutageDetector::check_polls(Duration allowance) {
   const TimePoint now = table_.get_time();
   const TimePoint start_time = find_outage_start(table_, 1ns);
   if (start_time == kNever) {
     previous_noise_ = table_.noise;
+    peak_own_delay_ = 0ns;
     return;
   }
   const Duration base_timeout = get_poll_timeout(table_);
@@ -139,7 +142,8 @@ void OutageDetector::check_polls() {
   const TimePoint loss_time = find_last_loss(table_, now - poll_interval);
   ServerPointers servers;
   TimePoint poll_time =
-      start_time + poll_interval;  // Since then, each of `servers` has had a pending poll.
+      std::max(start_time + poll_interval,
+               first_check_time_);  // Since then, each of `servers` has had a pending poll.
   for (auto& [id, server] : table_.servers) {
     if (is_unreachable(server) || server.heartbeat_time >= std::max(start_time, loss_time)) {
       continue;
@@ -153,12 +157,15 @@ void OutageDetector::check_polls() {
   }
   // In an overload, and after a blip, answers still arrive. An outage leaves a gap.
   const Duration wait = now - poll_time;
-  if (wait < base_timeout + table_.failure_timeout - table_.options.failure_timeout ||
+  if (wait < base_timeout + allowance ||
       kServersPerOutlier * count_late_answers_after(table_, now - (wait / 2)) >= servers.size() ||
       find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever) {
     return;
   }
   count_probe("config.outage_found_by_poll");
+  spdlog::info("polls are unanswered for {:.0f} ms, with allowance={:.0f}ms noise={:.0f}ms",
+               1000 * to_seconds(now - start_time), 1000 * to_seconds(allowance),
+               1000 * to_seconds(previous_noise_));
   declare_outage(servers, true);
 }
 

@@ -19,8 +19,9 @@ class OutageDetector {
 
   void handle_report(const proto::HealthReport& report);
   void record_heartbeat(ServerState& server) const;
-  // Call it periodically.
-  void check_servers();
+  // Call it periodically. The leader may read answers late by `own_delay`, and the zone's links may
+  // delay them by `heartbeat_allowance`.
+  void check_servers(Duration own_delay, Duration heartbeat_allowance);
   // Returns whether the heartbeats of `server` have timed out at `time`.
   [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
 
@@ -28,10 +29,13 @@ class OutageDetector {
   using ServerPointers = std::vector<ServerState*>;
 
   void check_timeouts();
-  void check_polls();
+  void check_polls(Duration allowance);
   void declare_outage(const ServerPointers& servers, bool is_confirmed);
 
   ServerTable& table_;
+  TimePoint first_check_time_ =
+      kNever;                  // A new leader sends its polls once it has loaded its state.
+  Duration peak_own_delay_{};  // Since servers were lost.
   Duration previous_noise_{};  // From before the servers that are being polled were lost.
 };
 

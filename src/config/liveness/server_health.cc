@@ -79,9 +79,9 @@ void ServerHealth::discard_registration(NodeId id) {
   change_state(table_, server, HealthEvent::kSilence);
 }
 
-void ServerHealth::check_servers(Duration delay) {
+void ServerHealth::check_servers(Duration delay, Duration backlog_delay) {
   // Heartbeats may be waiting to be read for as long as the leader itself is late (I9).
-  recent_delay_ = std::max(delay, recent_delay_ * 15 / 16);
+  recent_delay_ = std::max({delay, backlog_delay, recent_delay_ * 15 / 16});
   heartbeat_delay_ = get_median_heartbeat_delay(table_);
   table_.failure_timeout = table_.options.failure_timeout + (2 * recent_delay_) +
                            (kHeartbeatDelayFactor * heartbeat_delay_);
@@ -90,7 +90,7 @@ void ServerHealth::check_servers(Duration delay) {
   for (auto& [id, server] : table_.servers) {
     update_penalty(table_, server, elapsed);
   }
-  outage_detector_.check_servers();
+  outage_detector_.check_servers(delay, kHeartbeatDelayFactor * heartbeat_delay_);
   slow_server_detector_.classify_servers();
 }
 

@@ -22,8 +22,9 @@ class ServerHealth {
   void add_server(const ServerEntry& entry) { table_.add_server(entry); }
   void handle_mode_change(NodeId id);
 
-  // `delay` is how late the leader's timers and queued messages currently are.
-  void check_servers(Duration delay);
+  // `delay` is how late the leader's timers and heartbeats currently are, and `backlog_delay` how
+  // long other messages of servers wait.
+  void check_servers(Duration delay, Duration backlog_delay = 0ns);
   void handle_heartbeat(NodeId id, proto::Heartbeat heartbeat);
   // The server registers without a store.
   void mark_disk_failed(NodeId id) { table_.get_server(id).heartbeat.set_is_disk_failed(true); }

@@ -68,6 +68,18 @@ TEST(CapacityTest, HostThatReturnsFromACutStallsNoChain) {
   EXPECT_LT(run_scenario("cut", make_four_host_options()).longest_request, 100ms);
 }
 
+// Every process pauses ten times a second, for up to 800 ms.
+TEST(CapacityTest, BusyProcessorsDoNotHideASlowDisk) {
+  const ExperimentOptions options{.zone = {.server_count = 18, .servers_per_gateway = 9},
+                                  .load = {.volumes_per_server = 20, .requests_per_server = 40},
+                                  .baseline_seconds = 10,
+                                  .fault_seconds = 30,
+                                  .heal_seconds = 1,
+                                  .noise = 8ms};
+  const ExperimentResult result = run_scenario("throttled-disk", options);
+  EXPECT_EQ(result.redundancy.dropped_servers.size() - result.healthy_dropped_count, 1);
+}
+
 class NoVerdictTest : public ::testing::TestWithParam<std::string_view> {};
 
 TEST_P(NoVerdictTest, NoChainChanges) {

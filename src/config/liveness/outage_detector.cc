@@ -90,8 +90,7 @@ void OutageDetector::record_heartbeat(ServerState& server) const {
 
 void OutageDetector::check_servers(Duration own_delay, Duration heartbeat_allowance) {
   first_check_time_ = std::min(first_check_time_, table_.get_time());
-  peak_own_delay_ = std::max(peak_own_delay_, own_delay);
-  check_polls((2 * peak_own_delay_) + heartbeat_allowance);
+  check_polls(own_delay, heartbeat_allowance);
   check_timeouts();
 }
 
@@ -126,14 +125,16 @@ void OutageDetector::check_timeouts() {
   }
 }
 
-void OutageDetector::check_polls(Duration allowance) {
+void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowance) {
   const TimePoint now = table_.get_time();
   const TimePoint start_time = find_outage_start(table_, 1ns);
   if (start_time == kNever) {
     previous_noise_ = table_.noise;
+    previous_allowance_ = heartbeat_allowance;
     peak_own_delay_ = 0ns;
     return;
   }
+  peak_own_delay_ = std::max(peak_own_delay_, own_delay);
   const Duration base_timeout = get_poll_timeout(table_);
   const Duration poll_interval = base_timeout / kPollsPerTimeout;
   if (now - start_time < poll_interval) {
@@ -155,10 +156,13 @@ void OutageDetector::check_polls(Duration allowance) {
     servers.push_back(&server);
     poll_time = std::max(poll_time, server.poll_time);
   }
+  // The leader may have sent a poll late, and may have yet to read the answers of `own_delay`.
+  const Duration wait = now - own_delay - poll_time;
+  const Duration allowance = peak_own_delay_ + previous_allowance_;
   // In an overload, and after a blip, answers still arrive. An outage leaves a gap.
-  const Duration wait = now - poll_time;
-  if (wait < base_timeout + allowance ||
-      kServersPerOutlier * count_late_answers_after(table_, now - (wait / 2)) >= servers.size() ||
+  if (wait < std::max(base_timeout, (base_timeout / 2) + allowance) ||
+      kServersPerOutlier * count_late_answers_after(table_, now - own_delay - (wait / 2)) >=
+          servers.size() ||
       find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever) {
     return;
   }

@@ -29,14 +29,16 @@ class OutageDetector {
   using ServerPointers = std::vector<ServerState*>;
 
   void check_timeouts();
-  void check_polls(Duration allowance);
+  void check_polls(Duration own_delay, Duration heartbeat_allowance);
   void declare_outage(const ServerPointers& servers, bool is_confirmed);
 
   ServerTable& table_;
   TimePoint first_check_time_ =
       kNever;                  // A new leader sends its polls once it has loaded its state.
   Duration peak_own_delay_{};  // Since servers were lost.
-  Duration previous_noise_{};  // From before the servers that are being polled were lost.
+  // From before the servers were lost.
+  Duration previous_noise_{};
+  Duration previous_allowance_{};
 };
 
 }  // namespace catena::config

@@ -378,7 +378,7 @@ bool SlowServerDetector::check_saturation(const ServerState& server) {
 // Taking a busy server out of its chains would only move its load to the next.
 bool SlowServerDetector::is_explained_by_load(ServerState& server) {
   const TimePoint now = table_.get_time();
-  if (now - std::max(server.heartbeat_time, server.last_poll_time) > table_.tolerance / 4) {
+  if (!server.is_poll_pending && now - server.heartbeat_time > table_.tolerance / 4) {
     table_.poll_server(server);
   }
   const bool is_hot = server.work_rate > kHotServerFactor * median_work_rate_ &&

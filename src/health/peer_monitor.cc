@@ -136,7 +136,7 @@ void PeerMonitor::handle_message(NodeId sender, MessageType type, const Buffer& 
   }
   Peer& peer = entry->second;
   const Duration now = get_running_time();
-  if (is_silent(peer, now)) {
+  if (peer.is_closed || is_silent(peer, now)) {
     // The outage is over, and says nothing about the peer's speed.
     peer.probe_start.reset();
     peer.past_lag = 0ns;
@@ -204,10 +204,11 @@ void PeerMonitor::handle_tick() {
 void PeerMonitor::send_due_probe(NodeId server, Peer& peer, Duration now) {
   const bool is_watched = now < peer.watch_end;
   if (peer.probe_start || peer.is_closed) {
-    // Only a closed connection loses a probe, and each attempt to open one has a price.
+    // An answer may be lost on a connection that this node has closed earlier, so a pending probe
+    // is repeated. Each attempt to open a connection has a price.
     // A verdict that a caller has waited for is kept current for as long as it is remembered.
     const bool was_watched = peer.watch_end != Duration::min();
-    if ((was_watched || peer.next_probe_time) &&
+    if ((peer.probe_start || was_watched || peer.next_probe_time) &&
         now - peer.send_time >= std::min(silence_timeout_, kEvidenceLifetime)) {
       send_probe(server, peer, now);
     }

@@ -81,6 +81,23 @@ TEST_F(PeerMonitorTest, DelayThatAllPeersShareIsNoLag) {
   EXPECT_EQ(reported_lag_, 0ms);
 }
 
+// After a partition, the peer may answer on a connection that only this node has given up.
+TEST_F(PeerMonitorTest, ProbeWhoseAnswerIsLostAfterAnOutageLeavesNoLag) {
+  monitor_.handle_connection_closed(kSuspect);
+  world_.run_for(500ms);
+  monitor_.handle_message(kSuspect, MessageType::kPing, {});
+  world_.run_for(2s);
+  monitor_.send_report();
+  EXPECT_EQ(reported_lag_, 0ms);
+}
+
+TEST_F(PeerMonitorTest, UnansweredProbeIsRepeated) {
+  monitor_.probe_peer(kSuspect);
+  const int message_count = transport_.message_count;
+  world_.run_for(1100ms);
+  EXPECT_EQ(transport_.message_count, message_count + 1);
+}
+
 TEST_F(PeerMonitorTest, SilentPeerIsProbedForAsLongAsItCountsAsUnreachable) {
   monitor_.watch_peer(kSuspect);
   world_.run_for(5s);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/cluster/workload.h"
+#include "sim/cluster/snapshot_user.h"
 
 namespace catena::sim {
 
@@ -16,6 +16,8 @@ enum class RollbackKind : std::uint8_t {
 // of its acknowledged writes, and has the operator accept that. The volume's checker then expects
 // exactly the writes that remain. The replicas with the discarded writes return at random times,
 // among crashes. Ends with a healthy cluster.
-void run_operator_rollback(Cluster& cluster, Workload& workload, RollbackKind kind);
+// Unless `snapshots` is null, snapshots are taken and deleted among the kept and discarded writes.
+void run_operator_rollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots,
+                           RollbackKind kind);
 
 }  // namespace catena::sim

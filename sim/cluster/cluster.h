@@ -31,6 +31,7 @@ struct ClusterOptions {
   std::uint32_t config_count = 3;
   std::uint64_t capacity_blocks = 2048;
   std::uint64_t log_blocks = 64;
+  std::uint64_t slot_count = 32;  // Of each store, for replicas and snapshots.
   StoreOptions store;
   Duration lease_duration = StorageOptions().lease_duration;
   double forward_after_sync_share = 0;  // Of the storage processes.
@@ -42,6 +43,7 @@ struct ClusterOptions {
   std::uint64_t server_bandwidth = 16 * kMiB;
   Duration replace_delay = 10min;
   ReplicaLimits limits;
+  std::uint64_t min_excluded_replica_count = std::numeric_limits<std::uint64_t>::max();
   // With k2 the format gate stays closed until Cluster::upgrade_config_replicas.
   Format initial_format = kMaxFormat;
   bool is_tracing = false;
@@ -110,7 +112,10 @@ class Cluster {
   // Returns whether format 3 is committed, and known to every running server and gateway.
   [[nodiscard]] bool is_format_3_enabled() const;
 
-  void set_gateway_observer(GatewayObserver observer) { gateway_observer_ = std::move(observer); }
+  // It is never removed, so its owner guards it with a Lifetime.
+  void add_gateway_observer(GatewayObserver observer) {
+    gateway_observers_.push_back(std::move(observer));
+  }
   // `observer` sees each message when it is sent.
   void set_message_observer(Network::Observer observer) { message_observer_ = std::move(observer); }
 
@@ -137,7 +142,7 @@ class Cluster {
   InvariantMonitor monitor_;
   BudgetMonitor budget_monitor_;
   RequestMonitor request_monitor_;
-  GatewayObserver gateway_observer_;
+  std::vector<GatewayObserver> gateway_observers_;
   Network::Observer message_observer_;
   std::uint64_t digest_ = 0;
   std::map<NodeId, Node> nodes_;

@@ -171,9 +171,16 @@ void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completio
   }
   log_fetcher_ = std::make_unique<LogFetcher>(
       context_, *log_, prepare,
-      [this, epoch, previous_epoch = prepare.previous_epoch(),
+      [this, epoch, previous_epoch = prepare.previous_epoch(), may_discard = prepare.may_discard(),
        completion = std::move(completion)](const Status& status) mutable {
         log_fetcher_.reset();
+        if (may_discard && has_error(status, ErrorCode::kCorruption)) {
+          count_probe("chain.replica_before_forgotten_revert_discarded");
+          spdlog::warn("volume={} is emptied: {}", volume_, status.error().message);
+          remove_log();
+          apply_prepare(*fetched_prepare_, std::move(completion));
+          return;
+        }
         if (status) {
           complete_prepare(epoch, previous_epoch);
         }
@@ -202,6 +209,9 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
   const proto::Volume& stored = log_->get_activation();
   const bool is_first = stored.epoch() != volume.epoch();
   if (is_first) {
+    if (volume.spec().has_parent()) {
+      log_->attach_parent();
+    }
     // Every member has stored these records, so every later epoch will contain them.
     log_->commit_through(log_->get_last_index());
     if (is_salvaged_server(volume, context_.self)) {
@@ -242,6 +252,32 @@ void Replica::handle_delegated_change(const proto::DelegatedChange& change) {
   }
 }
 
+void Replica::start_exclusion_change(const proto::DelegatedChange& change, NodeId gateway) {
+  change_runner_ = make_change_runner(change);
+  change_runner_->add_gateway(gateway);
+  change_runner_->start_exclusion();
+}
+
+bool Replica::join_exclusion_change(NodeId gateway) {
+  if (!change_runner_ || !change_runner_->is_exclusion() || change_runner_->is_finished()) {
+    return false;
+  }
+  change_runner_->add_gateway(gateway);
+  return true;
+}
+
+void Replica::stop_exclusion_change() {
+  if (change_runner_ && change_runner_->is_exclusion()) {
+    change_runner_.reset();
+  }
+}
+
+void Replica::handle_lease_revocation_reply(const LeaseRevocation& revocation) {
+  if (change_runner_) {
+    change_runner_->handle_lease_revocation_reply(revocation);
+  }
+}
+
 std::unique_ptr<ChangeRunner> Replica::make_change_runner(const proto::DelegatedChange& change) {
   return std::make_unique<ChangeRunner>(context_, *log_, change, member_->get_last_writer(),
                                         [this](const proto::ChangeRequest& request) {
@@ -253,6 +289,8 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
   ++context_.change_step_count;
   auto send_reply = [this, sender, epoch = request.epoch(), step = request.step()](
                         const Status& status) { send_change_reply(sender, epoch, step, status); };
+  // Of an exclusion's steps, the leader needs only the activation, or the status at the closure.
+  const bool is_reported = request.base_epoch() == 0;
   switch (request.step()) {
     case proto::ChangeRequest::PROBE:
       answer_probe(sender, request, kMaxConnectionPollCount);
@@ -261,15 +299,19 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
       apply_seal(request.seal());
       break;
     case proto::ChangeRequest::PREPARE:
-      apply_prepare(request.prepare(), [this, send_reply](const Status& status) {
-        context_.host.report_status(volume_);
+      apply_prepare(request.prepare(), [=, this](const Status& status) {
+        if (is_reported) {
+          context_.host.report_status(volume_);
+        }
         send_reply(status);
       });
       return;
     case proto::ChangeRequest::RECORD:
       if (log_ && request.epoch() == sealed_epoch_) {
         log_->set_decision(request.decision());
-        context_.host.report_status(volume_);
+        if (is_reported) {
+          context_.host.report_status(volume_);
+        }
       }
       break;
     case proto::ChangeRequest::ACTIVATE:
@@ -381,9 +423,9 @@ void Replica::commit_retained_records(const proto::RetainedReplica& retained) {
   }
 }
 
-void Replica::handle_damage(const IntervalSet& blocks) {
+void Replica::handle_damage(LogIndex version, const IntervalSet& blocks) {
   if (log_) {
-    record_damage(context_, *log_, blocks);
+    record_damage(context_, *log_, version, blocks);
   }
 }
 
@@ -438,6 +480,10 @@ proto::ReplicaStatus Replica::make_status() {
         status.mutable_damage()->add_asked_servers(std::to_underlying(server));
       }
     }
+    reported_table_index_ = log_->get_layout().index;
+    if (reported_table_index_ != 0) {
+      *status.mutable_snapshots() = summarize_snapshots(context_.store, *log_);
+    }
     status.set_record_revision(log_->get_activation().revision());
     log_->get_owner_table().fill_status(status);
     if (const proto::ChainDecision* decision = log_->find_decision()) {
@@ -449,7 +495,8 @@ proto::ReplicaStatus Replica::make_status() {
 
 bool Replica::has_unreported_usage() const {
   return context_.store.get_used_blocks(volume_) != reported_used_blocks_ ||
-         (log_ && log_->get_damaged_blocks() != reported_damaged_blocks_);
+         (log_ && (log_->get_damaged_blocks() != reported_damaged_blocks_ ||
+                   log_->get_layout().index != reported_table_index_));
 }
 
 bool Replica::is_obsolete(TimePoint now) const {

@@ -33,6 +33,8 @@ LeaderComponents::LeaderComponents(const ReplicaContext& context,
       registry(context.loop, catalog, *this),
       handovers(context.loop, context.transport, context.gateways),
       chains({context.loop, catalog, health, context.gateways, *this, context.counters}),
+      snapshots(context.loop, context.transport, catalog, chains),
+      flattener(context.loop, context.transport, catalog, chains, snapshots),
       stamps(catalog.term, context.committed.get_stamps()),
       commands(context.loop, context.transport, chains.get_table(), stamps),
       format_gate(context.committed, context.options),
@@ -43,7 +45,15 @@ LeaderComponents::LeaderComponents(const ReplicaContext& context,
            chains.get_table(),
            format_gate,
            context.counters},
-      transport_(context.transport) {}
+      transport_(context.transport) {
+  chains.set_load_source([this](VolumeId id) {
+    const auto& volumes = registry.get_guests().volumes;
+    const auto entry = volumes.find(id);
+    const LoadMetrics metrics = entry != volumes.end() ? entry->second.metrics : LoadMetrics();
+    return VolumeLoad{metrics[std::to_underlying(LoadMetric::kIops)],
+                      metrics[std::to_underlying(LoadMetric::kBandwidth)]};
+  });
+}
 
 void LeaderComponents::apply_heartbeat(NodeId server, proto::Heartbeat heartbeat) {
   const ServerState& state = health.get_server(server);
@@ -69,6 +79,7 @@ void LeaderComponents::apply_registration(NodeId server, const proto::Registrati
       server, [&](proto::ServerRecord& record) { update_server_record(record, registration); });
   commands.handle_registration(server);
   chains.handle_registration(health.get_server(server), registration);
+  snapshots.handle_statuses(registration.replicas());
   health.handle_registered(server);
   if (was_missed) {
     chains.handle_missed_server_change();

@@ -6,8 +6,9 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "gateway/backlog_pacer.h"
+#include "gateway/backlog_queue.h"
 #include "gateway/client_store.h"
+#include "gateway/exclusion_client.h"
 #include "gateway/server_monitor.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
@@ -31,7 +32,8 @@ struct GatewayContext {
   ClientStore& client_store;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
-  BacklogPacer backlog_pacer{loop};
+  ExclusionClient exclusion{loop, transport, monitor};
+  BacklogQueue backlogs{loop};
   GatewayStatistics statistics;
   absl::flat_hash_set<VolumeClient*> volumes;
   Format zone_format = client_store.load_zone_format();

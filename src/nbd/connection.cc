@@ -97,7 +97,7 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       state_(std::move(state)),
       volume_(std::move(volume)),
       stream_(loop, std::move(stream), *this),
-      writer_(stream_, state_.has_structured_replies),
+      writer_(stream_, state_.has_structured_replies, state_.contexts),
       backlog_(
           std::make_shared<Backlog>(loop, stream_, [this] { return may_have_unread_write(); })),
       predecessor_timer_(loop),
@@ -425,7 +425,7 @@ std::string Connection::describe_request_error(const Request& request) const {
     message = fmt::format("flags={:#x} are not valid for the command", request.flags.get());
   } else if (has_payload(command) && request.length.get() > kMaxPayloadSize) {
     message = fmt::format("the limit is length={}", kMaxPayloadSize);
-  } else if (command == Command::kBlockStatus && !state_.allocation_export) {
+  } else if (command == Command::kBlockStatus && state_.contexts.is_empty()) {
     message = fmt::format("the meta context {} was not negotiated", kAllocationContext);
   }
   return message;
@@ -454,9 +454,7 @@ void Connection::execute_request(const Request& request, Buffer payload) {
       execute_write_zeroes(request);
       break;
     case Command::kBlockStatus:
-      attachment_->query_allocation(offset, length,
-                                    (request.flags.get() & kCommandRequestOne) != 0 ? 1 : 0,
-                                    make_completion(request));
+      query_block_status(*attachment_, state_.contexts, request, make_completion(request));
       break;
     case Command::kCache:
       if (offset > volume_size || length > volume_size - offset) {

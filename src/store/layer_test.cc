@@ -361,6 +361,7 @@ class LargeLayerTest : public LayerTest {
 };
 
 TEST_F(LargeLayerTest, MergeUnderWritesSurvivesPowerLosses) {
+  options.merge_time_per_entry = 0ns;  // A paced merge fills no log group between two losses.
   delete_random_snapshots(10);
   int loss_count = 0;
   for (; std::ranges::any_of(store->get_layer_usage(kVolume), &LayerUsage::is_merging);
@@ -373,6 +374,22 @@ TEST_F(LargeLayerTest, MergeUnderWritesSurvivesPowerLosses) {
   EXPECT_GT(loss_count, 2);
   verify_views(kVolume);
   expect_clean(count_visible_blocks());
+}
+
+TEST_F(LargeLayerTest, MergeKeepsItsRateOnlyWhileGuestsUseTheStore) {
+  const auto is_merging = [this] {
+    return std::ranges::any_of(store->get_layer_usage(kVolume), &LayerUsage::is_merging);
+  };
+  delete_random_snapshots(12);
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_TRUE(read(kVolume, {0, 1}));
+    world.run_for(10ms);
+  }
+  EXPECT_TRUE(is_merging());
+
+  world.run_for(300ms);
+
+  EXPECT_FALSE(is_merging());
 }
 
 TEST_F(LargeLayerTest, CopyFromAnOlderLayoutEqualsTheMergedSource) {

@@ -27,6 +27,9 @@ Result<const VolumeState*> find_renamed_volume(const ZoneView& zone, VolumeId id
                       "the name {} has passed to the volume with id={}, expected id={}",
                       quote_text(request.name()), volume->id, id);
   }
+  if (volume->record.volume().spec().is_hidden()) {
+    return make_error(ErrorCode::kNotFound, "volume {} is deleted", quote_text(request.name()));
+  }
   return volume;
 }
 

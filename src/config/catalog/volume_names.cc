@@ -76,6 +76,14 @@ void Catalog::release_former_name(const std::string& name) {
   former_names_.erase(name);
 }
 
+void Catalog::release_hidden_name(VolumeId id) {
+  record_name_history(get_volume(id).volume().spec(), 0);
+  change_volume(id, VolumeWrite::kForMembers, [id](proto::VolumeRecord& record) {
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+    spec.set_name(fmt::format("{}{}{}", spec.name(), kHiddenMarker, id));
+  });
+}
+
 void Catalog::reserve_name(VolumeId id, const ServerList& last_members) {
   proto::VolumeRecord& record = volumes_.at(id)->record;
   const proto::VolumeSpec& spec = record.volume().spec();

@@ -217,6 +217,10 @@ admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto
   info.set_iops_limit(spec.iops_limit());
   info.set_bandwidth_limit(spec.bandwidth_limit());
   info.set_burst_seconds(spec.burst_seconds());
+  if (reads_parent(spec)) {
+    info.set_parent(spec.parent().name());
+    info.set_flattening(spec.parent().is_flattening());
+  }
   if (record.has_data_loss()) {
     info.set_data_loss(describe_data_loss(record.data_loss()));
   }
@@ -251,6 +255,9 @@ admin::VolumeInfo describe_live_volume(const ZoneView& zone, const proto::Volume
   }
   info.set_health(std::string(get_health(zone, volume)));
   info.set_copy_count(count_copies(zone, volume));
+  const proto::SnapshotSummary& snapshots = zone.catalog.get_snapshots().get_summary(volume.id);
+  info.set_snapshot_count(snapshots.snapshot_count());
+  info.set_snapshot_bytes(snapshots.snapshot_bytes());
   info.set_io_problem(std::string(find_io_problem(zone, volume)));
   add_damaged_ranges(zone, volume, info);
   for (int index = 0; index < record.members_size(); ++index) {
@@ -418,7 +425,9 @@ admin::Response list_volume_page(const MetadataState& committed,
     }
     const proto::VolumeRecord& record = *committed.find_volume(named->second);
     if ((has_search_text(named->first) || has_search_text(record.volume().spec().tenant())) &&
-        has_label(record.labels().entries(), request.label()) && is_selected(named->second)) {
+        has_label(record.labels().entries(), request.label()) && is_selected(named->second) &&
+        (!record.volume().spec().is_hidden() || request.unhealthy_only() ||
+         request.search().contains('+'))) {
       *list.add_volumes() = describe_entry(named->second);
     }
   }

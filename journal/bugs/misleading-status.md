@@ -10,4 +10,4 @@
 | The zone's budget was named while a server's bound | Only the zone's was reported | The ledger names the account with the highest share. |
 | The dashboard dropped the cause of a missing leader | It kept the first error, and only `stale_reason` of an answer | It prefers a stale answer, and shows its problems. |
 
-**Tests.** `test_status_details.py` and `test_dashboard.py`. The first pauses the servers, which makes the race of the election certain.
+**Tests.** `test_status_details.py` and `test_dashboard.py`. The first pauses the servers, which makes the race of the election certain. With running servers, 10 of 10 killed leaders gave no CRITICAL; the report had 2 of 7.

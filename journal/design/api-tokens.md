@@ -41,3 +41,16 @@ Not isolated: TLS handshakes and the 512 connections, which precede the token. T
 
 A restored etcd would revive a revoked token. Credentials are suspended and resumed, because a running guest cannot change its own. No guest
 depends on a token, so a rebuild simply revokes them all, and until then a token other than the admin's reads only the status.
+
+## Measured
+
+Six processes listed one tenant's 200 volumes as fast as they could for 12 s, while another tenant listed its own. Two runs on a shared machine at
+load 40, where each read waits for etcd on a busy disk:
+
+| Flood | Admitted / refused | The other tenant's p50 | Its p99 |
+|---|---|---|---|
+| None | | 28 and 13 ms | 221 and 25 ms |
+| With the tenant's token | 1,100 / 73,000 to 78,000 | 17 and 15 ms | 42 and 30 ms |
+| With the admin token, which has no limit | 1,700 / 0 | 21 and 24 ms | 48 and 49 ms |
+
+The admitted count is the burst plus the rate. The latencies are within this machine's noise, so they show no delay, but prove no gain either.

@@ -19,7 +19,8 @@ constexpr Duration kRetryInterval = 500ms;
 
 class OperatorRollback {
  public:
-  OperatorRollback(Cluster& cluster, Workload& workload) : cluster_(cluster), workload_(workload) {
+  OperatorRollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots)
+      : cluster_(cluster), workload_(workload), snapshots_(snapshots) {
     workload_.create_volume(kBlockCount, {cluster_.list_nodes(Role::kGateway).front()},
                             {.restart_share = 0.3});
     workload_.wait_until_idle("liveness of volume creation");
@@ -31,6 +32,7 @@ class OperatorRollback {
     std::vector<NodeId> members = list_members();
     survivor_ = random_.draw_element(members);
     saved_checker_ = get_guest().get_volume().checker;
+    saved_model_ = cluster_.get_monitor().get_model(kVolume);
   }
 
   void confirm_old_disk() {
@@ -86,6 +88,7 @@ class OperatorRollback {
   }
 
   void salvage_merged_replicas() {
+    snapshots_ = nullptr;  // The model cannot follow a log with a gap.
     cluster_.stop_node(survivor_, StopMode::kPowerLoss);
     write_blocks();
     world_.run_for(kCommitDelay);
@@ -153,13 +156,21 @@ class OperatorRollback {
       const Interval sectors{block * kSectorsPerBlock, (block + 1) * kSectorsPerBlock};
       random_.draw_chance(0.15) ? get_guest().zero(sectors) : get_guest().write(sectors);
       workload_.wait_until_idle("liveness of a write before a rollback");
+      if (snapshots_ != nullptr && random_.draw_chance(0.15)) {
+        random_.draw_chance(0.7) ? snapshots_->create_snapshots() : snapshots_->delete_snapshots();
+      }
     }
   }
 
   void wait_until_dropped(NodeId server) {
     world_.run_for(cluster_.get_options().lease_duration);
     workload_.read_volumes();
-    require(std::ranges::count(list_members(), server) == 0, "liveness: {} was not dropped",
+    const auto is_dropped = [&] { return std::ranges::count(list_members(), server) == 0; };
+    // The successor of an exclusion serves first, and is committed before that is closed.
+    const auto is_committed = [&] {
+      return is_dropped() || cluster_.get_metadata().get_exclusion().epoch() == 0;
+    };
+    require(world_.run_until(is_committed, 5s) && is_dropped(), "liveness: {} was not dropped",
             server);
   }
 
@@ -202,6 +213,7 @@ class OperatorRollback {
   void discard_writes() {
     get_guest().get_volume().checker = *saved_checker_;
     cluster_.get_monitor().discard_history(kVolume);
+    cluster_.get_monitor().get_model(kVolume) = saved_model_;
   }
 
   // Returns false if an error contains a nonempty `final_error`.
@@ -273,15 +285,20 @@ class OperatorRollback {
     world_.run_for(2 * cluster_.get_options().network.connection_timeout);
     wait_until_healthy(cluster_);
     workload_.read_volumes();
+    if (snapshots_ != nullptr) {
+      snapshots_->read_snapshots();
+    }
     check_healed_stores(cluster_);
   }
 
   Cluster& cluster_;
   Workload& workload_;
+  SnapshotUser* snapshots_;
   World& world_ = cluster_.get_world();
   Random& random_ = world_.get_random();
   NodeId survivor_ = NodeId::kNone;
   std::optional<VolumeChecker> saved_checker_;  // Knows only the writes that the survivor has.
+  LogModel saved_model_;
   std::optional<std::pair<NodeId, DiskImage>> discarded_image_;
   std::set<NodeId> removed_servers_;
   bool has_accepted_loss_ = false;  // With a removal.
@@ -289,8 +306,9 @@ class OperatorRollback {
 
 }  // namespace
 
-void run_operator_rollback(Cluster& cluster, Workload& workload, RollbackKind kind) {
-  OperatorRollback rollback(cluster, workload);
+void run_operator_rollback(Cluster& cluster, Workload& workload, SnapshotUser* snapshots,
+                           RollbackKind kind) {
+  OperatorRollback rollback(cluster, workload, snapshots);
   switch (kind) {
     case RollbackKind::kConfirm:
       count_probe("fault.confirm_old_disk");

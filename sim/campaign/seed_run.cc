@@ -13,7 +13,9 @@
 #include "sim/campaign/reserve_check.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
+#include "sim/cluster/clone_workload.h"
 #include "sim/cluster/convergence.h"
+#include "sim/cluster/snapshot_user.h"
 #include "sim/cluster/space_oracle.h"
 
 namespace catena::sim {
@@ -21,6 +23,7 @@ namespace {
 
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
+constexpr std::uint64_t kSlotCountWithSnapshots = 256;
 constexpr std::uint64_t kReserveCheckInterval = 32;  // In seeds.
 constexpr Duration kFailoverTimeout = 20s;
 // The timeouts of a first access and of a silent owner, on a clock that is 5% slow.
@@ -41,6 +44,7 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
                                 ? kSmallCapacityBlocks
                                 : kLargeCapacityBlocks;
   options.log_blocks = random.draw_choice({16, 64, 256});
+  options.slot_count = random.draw_choice({options.slot_count, kSlotCountWithSnapshots});
   options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
                    .max_page_entries = random.draw_choice({8U, 0U}),
                    .max_inline_blocks = random.draw_choice({0U, 2U, 8U}),
@@ -68,6 +72,8 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   }
   options.limits.max_request_bytes =
       random.draw_choice({RequestMemory::kMinBoundBytes, options.limits.max_request_bytes});
+  options.min_excluded_replica_count =
+      random.draw_choice({1UL, 1UL, options.min_excluded_replica_count});
   return seed_options.checks_reserve ? draw_reserve_options(random, options) : options;
 }
 
@@ -106,13 +112,16 @@ class SeedRun {
     if (!has_overload && !is_space_scarce() && cluster_.get_options().server_count > kCopyCount &&
         cluster_.get_options().initial_format == kMaxFormat && random_.draw_chance(0.1)) {
       using enum RollbackKind;
-      run_operator_rollback(cluster_, workload_,
+      run_operator_rollback(cluster_, workload_, has_snapshots() ? &snapshots_ : nullptr,
                             random_.draw_choice({kConfirm, kLoneWitness, kForcedRebuild,
                                                  kSalvageOldCopy, kSalvageMerged}));
     } else if (!has_overload && !is_space_scarce() && random_.draw_chance(0.15)) {
       check_old_disks(cluster_, workload_);
     }
     create_volumes();
+    if (has_snapshots() && !is_space_scarce()) {
+      create_early_snapshots();
+    }
     // It comes first, because a connection may close seconds after an earlier fault has ended.
     if (has_overload) {
       check_overload();
@@ -143,6 +152,7 @@ class SeedRun {
     if (random_.draw_chance(0.05)) {
       check_rebuild(random_.draw_chance(0.7) ? backup : MetadataBatch());
     }
+    clones_.delete_all_volumes();
     get_probe_counts()["sim.operations"] += workload_.get_success_count();
     get_probe_counts()["sim.virtual_seconds"] += world_.get_time() / 1s;
     return cluster_.get_digest();
@@ -151,6 +161,10 @@ class SeedRun {
  private:
   [[nodiscard]] bool is_space_scarce() const {
     return cluster_.get_options().capacity_blocks == kSmallCapacityBlocks;
+  }
+
+  [[nodiscard]] bool has_snapshots() const {
+    return cluster_.get_options().slot_count == kSlotCountWithSnapshots;
   }
 
   void wait_for_servers() {
@@ -191,6 +205,16 @@ class SeedRun {
     }
     workload_.wait_until_idle("liveness of volume creation");
     require(!workload_.get_guests().empty(), "availability: no volume could be created");
+  }
+
+  void create_early_snapshots() {
+    for (std::uint64_t count = random_.draw_below(4); count > 0; --count) {
+      for (int round = 0; round < 5; ++round) {
+        queue_burst();
+        workload_.wait_until_idle("liveness before a snapshot");
+      }
+      snapshots_.create_snapshots();
+    }
   }
 
   // Returns the number of operations that it has queued.
@@ -331,6 +355,11 @@ class SeedRun {
     wait_until_healthy(cluster_);
     check_reported_damage(cluster_, workload_);
     workload_.read_volumes();
+    snapshots_.read_snapshots();
+    snapshots_.delete_snapshots();
+    for (const Guest& guest : workload_.get_guests()) {
+      guest.get_volume().frozen_lost_blocks = {};
+    }
     overwrite_lost_blocks(cluster_, workload_);  // The later phases allow no EIO.
     check_reported_damage(cluster_, workload_);
   }
@@ -343,6 +372,11 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
+    clones_.set_random_steps(has_snapshots() && !is_space_scarce() &&
+                             cluster_.is_format_3_enabled() && random_.draw_chance(0.5));
+    if (has_snapshots()) {
+      snapshots_.start(duration / random_.draw_choice({10, 30, 100}), may_destroy_data);
+    }
     Duration upgrade_time =
         cluster_.get_options().initial_format != kMaxFormat && random_.draw_chance(0.8)
             ? random_.draw_duration(world_.get_time(), end_time)
@@ -357,6 +391,8 @@ class SeedRun {
       world_.run_for(random_.draw_duration(0ns, 2 * mean_delay));
     }
     get_probe_counts()["sim.operations_under_faults"] += workload_.get_success_count();
+    snapshots_.stop();
+    clones_.set_random_steps(false);
     injector_.stop();
   }
 
@@ -409,7 +445,12 @@ class SeedRun {
   }
 
   void check_healed_cluster() {
+    snapshots_.wait_until_idle();
+    wait_for_guests("liveness of a restart after a revert");
+    clones_.wait_until_idle();
     if (is_space_scarce()) {
+      snapshots_.read_snapshots();
+      snapshots_.delete_snapshots();
       trim_volumes();
     }
     wait_until_healthy(cluster_);
@@ -420,6 +461,8 @@ class SeedRun {
       check_spread();
     }
     workload_.read_volumes();
+    clones_.verify_all_views();
+    snapshots_.read_snapshots();
     check_healed_stores(cluster_);
   }
 
@@ -468,6 +511,8 @@ class SeedRun {
   Random& random_ = world_.get_random();
   Cluster cluster_;
   Workload workload_{cluster_};
+  SnapshotUser snapshots_{cluster_, workload_};
+  CloneWorkload clones_{cluster_};
   FaultInjector injector_{cluster_, workload_};
 };
 

@@ -17,7 +17,6 @@ class Workload {
   explicit Workload(Cluster& cluster);
   Workload(const Workload&) = delete;
   Workload& operator=(const Workload&) = delete;
-  ~Workload();
 
   // Creates a volume, and then connects one guest on each of `gateways`, which may repeat.
   void create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
@@ -48,6 +47,7 @@ class Workload {
   Cluster& cluster_;
   std::deque<GuestVolume> volumes_;
   std::deque<Guest> guests_;
+  Lifetime lifetime_;
   int pending_request_count_ = 0;
 };
 

@@ -24,7 +24,12 @@ class VolumeClient final : private ClientSession::Handler {
   ~VolumeClient() override;
 
   [[nodiscard]] const proto::VolumeSpec& get_spec() const { return record_.spec(); }
+  [[nodiscard]] const proto::Volume& get_record() const { return record_; }
   [[nodiscard]] bool is_deleted() const { return record_.is_deleted(); }
+  // A hidden volume serves only the reads of its snapshots.
+  [[nodiscard]] bool is_deleted_for_guests() const {
+    return is_deleted() || get_spec().is_hidden();
+  }
   // Returns false if the volume is deleted, or if only the ClientStore has described it so far.
   [[nodiscard]] bool has_chain() const {
     return !is_deleted() && record_.epoch() != 0 && !is_restored_;
@@ -51,9 +56,10 @@ class VolumeClient final : private ClientSession::Handler {
   void connect_to_members(ConnectionKeeper& keeper);
   // Sends the control requests, and as many fragments as the windows and the rate limits allow.
   void dispatch_requests() override;
-  void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {
-    read_window_.handle_lease_revocation(leader, revocation);
+  void handle_lease_revocation(NodeId sender, const LeaseRevocation& revocation) {
+    read_window_.handle_lease_revocation(sender, revocation);
   }
+  void handle_exclusion_refusal();
   void handle_connection_closed(NodeId server);
   // Handles timeouts and reports a stall. Returns false once no message is unanswered.
   bool check_progress(TimePoint now);
@@ -62,6 +68,17 @@ class VolumeClient final : private ClientSession::Handler {
   // Runs `callback`, if it still exists, once the chain has answered a read that starts from now
   // on, which brings the chain's record, or once the volume is deleted.
   void probe_chain(const std::shared_ptr<Callback>& callback);
+
+  // For the readers of snapshots. The volume stays in the cache while it has a reference.
+  void add_reference();
+  void remove_reference() { --reference_count_; }
+  // Takes a valid read, query or fill that belongs to no attachment. Its completion always runs.
+  void submit_internal_request(GuestRequest request);
+  // While the result exists, a guest of this volume or of its snapshot `export_id` counts as
+  // waiting for a request that is not its own, such as the read of a parent.
+  [[nodiscard]] std::shared_ptr<const void> track_wait(VolumeId export_id);
+  // Runs `callback`, if it still exists, after each change of the spec.
+  void add_spec_callback(const std::shared_ptr<Callback>& callback);
 
   void restore_session(const proto::ClientRecord& record);
   void add_attachment(VolumeAttachment* attachment);
@@ -102,6 +119,7 @@ class VolumeClient final : private ClientSession::Handler {
   [[nodiscard]] IoStatus validate_request(const GuestRequest& request) const;
   void admit_reads(ClientSession& session);
   bool dispatch_write();
+  bool dispatch_internal_request();
   // Returns whether the rate limits admit a fragment. Otherwise rate_timer_ runs.
   bool check_rate_limits(TimePoint now);
   template <typename Window>
@@ -114,6 +132,8 @@ class VolumeClient final : private ClientSession::Handler {
 
   // Returns the age of the oldest guest request, without its wait for the rate limits.
   Duration get_waiting_time(TimePoint now);
+  // Returns the age of the oldest tracked wait of an export that `is_selected` accepts.
+  [[nodiscard]] Duration get_tracked_time(absl::FunctionRef<bool(VolumeId)> is_selected) const;
   // Calls `function` with the read window and with both windows of each client.
   template <typename Function>
   void for_each_window(Function function);
@@ -121,6 +141,7 @@ class VolumeClient final : private ClientSession::Handler {
   void report_stall(TimePoint now);
   [[nodiscard]] bool has_slow_member() const;
   bool is_stall_predicted();
+  bool try_request_successor(Duration age);
   void send_stall_report(TimePoint now, Duration age);
   void set_stalled(bool is_stalled);
 
@@ -138,12 +159,27 @@ class VolumeClient final : private ClientSession::Handler {
   bool expects_client_ = false;
   TimePoint detach_time_;
 
-  GuestRequestList waiting_reads_;  // The first guest request may have fragments in the window.
+  GuestRequestList waiting_reads_;  // Any of them may have fragments in the window.
   GuestRequestList sent_requests_;
   GuestRequestList cancelled_requests_;
   Timer cancellation_timer_;
   ReadWindow read_window_;
   ClientTable clients_;
+
+  struct InternalRequests {
+    InternalRequests(GatewayContext& context, const proto::Volume& volume,
+                     RequestWindow::Handler& handler)
+        : fill_window(context, volume, handler) {}
+
+    GuestRequestList prepaid_reads;  // They do not wait behind reads that the rate limits hold.
+    GuestRequestList fills;
+    WriteWindow fill_window;
+  };
+  std::unique_ptr<InternalRequests> internal_;  // Null until there is one.
+  std::size_t reference_count_ = 0;
+  // Oldest first. Each has its export's id and its start time.
+  std::vector<std::weak_ptr<const std::pair<VolumeId, TimePoint>>> tracked_waits_;
+  std::vector<std::weak_ptr<Callback>> spec_callbacks_;
 
   std::vector<std::weak_ptr<Callback>> probe_callbacks_;  // For the next probe.
   bool is_probing_ = false;
@@ -159,6 +195,7 @@ class VolumeClient final : private ClientSession::Handler {
   bool is_stalled_ = false;
   Duration stall_age_{};
   TimePoint next_report_time_;
+  Epoch requested_exclusion_epoch_ = 0;
   TimePoint probe_time_ = TimePoint::min();  // Requests that started earlier need no probes.
   bool has_reported_slow_member_ = false;
   bool has_reported_long_stall_ = false;  // In this epoch; long enough for the leader to act.

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "config/api/admin_exports.h"
 #include "config/api/admin_servers.h"
+#include "config/api/admin_snapshots.h"
 #include "config/api/admin_tenants.h"
 #include "config/api/admin_tokens.h"
 #include "config/api/admin_volumes.h"
@@ -26,8 +27,8 @@ constexpr std::size_t kMaxPendingRequestCount = 1024;
 constexpr Duration kPollInterval = 5ms;
 
 // The request_id lets a repetition recognize the volumes of an interrupted attempt.
-admin::CreateVolumeRequest add_request_id(const admin::Request& request) {
-  admin::CreateVolumeRequest creation = request.create_volume();
+template <typename Creation>
+Creation add_request_id(const admin::Request& request, Creation creation) {
   if (creation.request_id() == 0 && !request.idempotency_key().empty()) {
     const std::string bytes = request.SerializeAsString();
     creation.set_request_id(std::uint64_t{compute_crc32c(to_bytes(bytes))} << 32U |
@@ -51,12 +52,14 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
     callback(std::move(*result));
   } else if (Status status = admit_change(); !status) {
     callback(std::unexpected(std::move(status.error())));
-  } else if (request.has_get_write_position()) {
+  } else if (request.has_get_write_position() || request.has_list_snapshots()) {
     if (Status scope = check_tenant_scope(context_.catalog, request); !scope) {
       callback(std::unexpected(std::move(scope.error())));
       return;
     }
-    run_operation(context_.chains.start_write_position_query(request.get_write_position()),
+    run_operation(request.has_list_snapshots()
+                      ? start_snapshot_listing(context_, request.list_snapshots())
+                      : context_.chains.start_write_position_query(request.get_write_position()),
                   std::move(callback));
   } else {
     const auto start_operation = [&] {
@@ -90,6 +93,7 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
       return list_credentials(zone_.committed, get_tenant_scope(zone_.committed, request),
                               &zone_.guests);
     case admin::Request::kListTenants:
+      return add_snapshot_usage(zone_.catalog, answer_from_committed_state(zone_, request).value());
     case admin::Request::kListTokens:
     case admin::Request::kGetBackup:
     case admin::Request::kGetSettings:
@@ -124,7 +128,15 @@ Status AdminDispatcher::admit_change() {
 Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
-      return start_volume_creation(context_, add_request_id(request));
+      return start_volume_creation(context_, add_request_id(request, request.create_volume()));
+    case admin::Request::kCloneVolume:
+      return start_volume_cloning(context_, add_request_id(request, request.clone_volume()));
+    case admin::Request::kCreateSnapshot:
+      return start_snapshot_creation(context_, add_request_id(request, request.create_snapshot()));
+    case admin::Request::kDeleteSnapshot:
+      return start_snapshot_deletion(context_, request.delete_snapshot());
+    case admin::Request::kRevertSnapshot:
+      return start_snapshot_revert(context_, request.revert_snapshot());
     case admin::Request::kUpdateVolume:
       return start_volume_update(context_, request.update_volume());
     case admin::Request::kDeleteVolume:
@@ -157,6 +169,8 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kCompleteVolume:
       return complete_volume(context_, request.complete_volume());
+    case admin::Request::kFlattenVolume:
+      return flatten_volume(context_, request.flatten_volume());
     case admin::Request::kAddServer:
       return add_server(context_, request.add_server());
     case admin::Request::kDrainServer:

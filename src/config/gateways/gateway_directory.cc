@@ -1,6 +1,7 @@
 #include "config/gateways/gateway_directory.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "config/metadata/record_prefetch.h"
 #include "wire/codec.h"
@@ -212,6 +213,11 @@ std::optional<NodeId> GatewayDirectory::find_client_shard(NodeId gateway, Volume
   return std::nullopt;
 }
 
+std::vector<NodeId> GatewayDirectory::list_shards() const {
+  const auto shards = std::views::keys(gateways_);
+  return {shards.begin(), shards.end()};
+}
+
 std::vector<NodeId> GatewayDirectory::list_subscribed_shards(VolumeId volume) const {
   std::vector<NodeId> shards;
   if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
@@ -334,7 +340,7 @@ std::size_t GatewayDirectory::add_listing(const proto::GatewayRequest::Listing& 
          (scan_count < kMaxListingScanCount || update.listed_volumes().empty());
        ++named, ++scan_count) {
     const proto::Volume& volume = state_.find_volume(named->second)->volume();
-    if (volume.epoch() != 0 &&
+    if (volume.epoch() != 0 && !volume.spec().is_hidden() &&
         (listing.tenant().empty() || listing.tenant() == volume.spec().tenant())) {
       *update.add_listed_volumes() = volume.spec();
     }

@@ -12,6 +12,7 @@
 #include "store/testing/memory_disk.h"
 #include "wire/ownership.pb.h"
 #include "wire/session_messages.h"
+#include "wire/snapshot.pb.h"
 
 namespace catena {
 
@@ -24,7 +25,7 @@ class ScriptedChain {
   static constexpr std::uint64_t kCapacityBlocks = 1000;
   static constexpr std::uint64_t kSessionToken = 77;
 
-  explicit ScriptedChain(std::uint32_t server_count);
+  explicit ScriptedChain(std::uint32_t server_count, std::uint64_t max_replica_count = 16);
 
   sim::World& get_world() { return world_; }
   sim::Network& get_network() { return network_; }
@@ -87,6 +88,19 @@ class ScriptedChain {
                                                                     std::uint64_t block,
                                                                     Epoch epoch = 0);
   void send_read(std::uint32_t server, std::uint64_t block, Epoch epoch = 0);
+
+  struct ViewResult {
+    ReplyStatus status = ReplyStatus::kOk;
+    ViewReply reply;
+    Buffer payload;
+  };
+  ViewResult read_view(std::uint32_t server, ReadView view, ReadKind kind, Interval blocks);
+  // Sends `request` to the head, with the next id unless it has one.
+  std::optional<proto::SnapshotReport> send_snapshot_request(proto::SnapshotRequest request);
+  // Both take effect with the next chain change.
+  void enable_format_3() { zone_format_ = Format::k3; }
+  void make_clone() { is_clone_ = true; }
+
   void send_probe(std::uint32_t server);
   [[nodiscard]] std::size_t count_probe_replies(std::uint32_t server) {
     return mailbox_.messages[{get_node(server), MessageType::kPong}].size();
@@ -120,6 +134,7 @@ class ScriptedChain {
       std::uint32_t server, const std::function<bool(const proto::ServerReports&)>& is_expected);
   void prepare(const std::vector<std::uint32_t>& members, Epoch previous_epoch);
 
+  StoreGeometry geometry_;
   sim::World world_{1};
   sim::Network network_{world_};
   Mailbox mailbox_;
@@ -138,6 +153,9 @@ class ScriptedChain {
   std::uint64_t min_scrub_grant_id_ = 0;
   IntervalSet unrepairable_blocks_;
   std::uint64_t read_count_ = 0;
+  std::uint64_t snapshot_request_count_ = 0;
+  Format zone_format_ = Format::k2;
+  bool is_clone_ = false;
   Contention last_contention_ = Contention::kNone;  // Of the last write reply.
 };
 

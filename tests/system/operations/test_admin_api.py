@@ -64,6 +64,12 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("hand_over_volume", 404, name="d0", gateway="gateway-1")
     call("explain_volume", name="d0")
     assert call("get_write_position", name="d0")["written_bytes"] == 0
+    call("create_snapshot", name="d0", snapshot="s")
+    assert len(call("list_snapshots", name="d0")["snapshots"]) == 1
+    assert call("revert_snapshot", name="d0", snapshot="s") == {"deleted_snapshots": []}
+    call("clone_volume", 507, name="d0", snapshot="s", new_name="copy")
+    call("flatten_volume", 422, name="d0")
+    call("delete_snapshot", name="d0", snapshot="s")
     call("confirm_witness", 422, name="d0", server="storage-1")
     call("salvage_volume", 422, name="d0", accept_loss=True)
     assert len(call("get_status", include_servers=True, history_seconds=9)["server_list"]) == 4

@@ -18,6 +18,7 @@
 #include "cli/progress_bar.h"
 #include "cli/qcow2_writer.h"
 #include "cli/qemu_img.h"
+#include "cli/sparse_transfer.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
 #include "config/catalog/volume_names.h"
@@ -25,6 +26,7 @@
 #include "wire/export_name.h"
 
 // qemu-img does the copying: it knows every image format, skips holes and reconnects.
+// SparseTransfer replaces it for a volume on which it would mostly wait.
 namespace catena {
 namespace {
 
@@ -75,6 +77,30 @@ std::string add_open_timeout(const std::string& volume_image_name) {
   return std::string(kPrefix) + image.dump();
 }
 
+// A volume or snapshot whose gateway has answered once, and is awaited if it restarts.
+struct VolumeSource {
+  std::string image_name;  // For qemu-img.
+  SocketAddress address;
+  std::string export_name;
+  std::uint64_t size_bytes = 0;
+
+  [[nodiscard]] SparseTransfer make_transfer() const {
+    NbdReader reader(address, export_name, std::string(nbd::kAllocationContext),
+                     std::chrono::seconds(kCopyReconnectDelaySeconds));
+    reader.expect_gateway();
+    return {std::move(reader), size_bytes};
+  }
+};
+
+Result<VolumeSource> make_volume_source(const ClusterConfig& cluster, const ImageOptions& options,
+                                        const std::string& export_name, std::uint64_t size_bytes) {
+  CATENA_ASSIGN_OR_RETURN(const NbdServer server, find_server(cluster, options));
+  CATENA_ASSIGN_OR_RETURN(const SocketAddress address, server.resolve_address());
+  CATENA_ASSIGN_OR_RETURN(const std::string image_name,
+                          get_volume_image_name(cluster, options, export_name));
+  return VolumeSource{add_open_timeout(image_name), address, export_name, size_bytes};
+}
+
 Status copy_image(std::vector<std::string> arguments, std::uint64_t size_bytes,
                   const ImageOptions& options) {
   ProgressBar progress(size_bytes, options.is_progress_visible);
@@ -95,25 +121,37 @@ bool has_sparse_comparison(const std::string& format) {
   return format == "raw" || format == "qcow2";
 }
 
-// Reads both again. The larger one must end with zeroes. `cause` explains a difference.
-Status compare_image(const std::filesystem::path& path, const std::string& format,
-                     const std::string& volume_image_name, std::uint64_t size_bytes,
-                     const ImageOptions& options, std::string_view cause) {
+Result<bool> compare_with_qemu_img(const std::filesystem::path& path, const std::string& format,
+                                   const VolumeSource& volume, ProgressBar& progress) {
   constexpr int kDifferentStatus = 1;
-  ProgressBar progress(size_bytes, options.is_progress_visible);
   // A mounted file system writes past the page cache of its device.
   const std::string cache_mode = is_block_file(path) ? "none" : "writeback";
   CATENA_ASSIGN_OR_RETURN(const QemuImgOutput output,
                           capture_qemu_img({"compare", "-p", "-T", cache_mode, "-f", format, "-F",
-                                            "raw", get_image_name(path, format), volume_image_name},
+                                            "raw", get_image_name(path, format), volume.image_name},
                                            &progress));
-  if (output.exit_status == kDifferentStatus) {
-    return make_error(ErrorCode::kFailedPrecondition, "the image differs from the volume: {}",
-                      cause);
-  }
-  if (output.exit_status != 0) {
+  if (output.exit_status != 0 && output.exit_status != kDifferentStatus) {
     return make_error(ErrorCode::kIo, "cannot verify the copy: {}",
                       output.text.substr(output.text.rfind('\n') + 1));
+  }
+  return output.exit_status == 0;
+}
+
+// Reads both again. The larger one must end with zeroes. `cause` explains a difference.
+Status compare_image(const std::filesystem::path& path, const std::string& format,
+                     const VolumeSource& volume, bool is_sparse, const ImageOptions& options,
+                     std::string_view cause) {
+  ProgressBar progress(volume.size_bytes, options.is_progress_visible);
+  std::optional<bool> is_equal;
+  if (is_sparse) {
+    CATENA_ASSIGN_OR_RETURN(is_equal, volume.make_transfer().compare_image(path, format, progress));
+  }
+  if (!is_equal) {
+    CATENA_ASSIGN_OR_RETURN(is_equal, compare_with_qemu_img(path, format, volume, progress));
+  }
+  if (!*is_equal) {
+    return make_error(ErrorCode::kFailedPrecondition, "the image differs from the volume: {}",
+                      cause);
   }
   return {};
 }
@@ -137,12 +175,18 @@ Status fill_volume(const ClusterConfig& cluster, const ImageOptions& options,
   const std::string modified = fmt::format("'{}' was modified during the import", options.file);
   CATENA_ASSIGN_OR_RETURN(const std::string destination,
                           get_volume_image_name(cluster, options, options.volume));
+  CATENA_ASSIGN_OR_RETURN(const VolumeSource volume,
+                          make_volume_source(cluster, options, options.volume,
+                                             std::max(options.size_bytes, image_size)));
   CATENA_RETURN_IF_ERROR(copy_image({"-n", "-W", "--target-is-zero", "-f", format, "-O", "raw",
                                      get_image_name(path, format), destination},
                                     image_size, options));
+  bool is_sparse = false;
+  if (has_sparse_comparison(format) && !is_block_file(path)) {
+    CATENA_ASSIGN_OR_RETURN(is_sparse, volume.make_transfer().is_faster_than_qemu_img(format));
+  }
   const Status status = has_sparse_comparison(format) || is_block_file(path)
-                            ? compare_image(path, format, add_open_timeout(destination), image_size,
-                                            options, modified)
+                            ? compare_image(path, format, volume, is_sparse, options, modified)
                             : Status();
   if (get_file_version(path) != inspected_version) {
     return make_error(ErrorCode::kFailedPrecondition, "{}", modified);
@@ -256,19 +300,33 @@ Status write_image(const std::string& source, const std::string& source_format,
   return copy_image(std::move(arguments), size_bytes, options);
 }
 
-// Detects a damaged file, and a client that attached, wrote and left during the copy. May leave
-// another file beside `path`.
-Status write_verified_image(const std::string& source, const std::filesystem::path& path,
-                            const std::string& format, std::uint64_t size_bytes,
-                            const ImageOptions& options) {
-  const bool is_direct = has_sparse_comparison(format);
-  const std::string first_format = is_direct ? format : "qcow2";
+// With `is_verified`, detects a damaged file, and a client that attached, wrote and left during the
+// copy. May leave another file beside `path`.
+Status write_volume_image(const VolumeSource& source, const std::filesystem::path& path,
+                          const std::string& format, bool is_verified,
+                          const ImageOptions& options) {
+  const std::string own_format = has_sparse_comparison(format) ? format : "qcow2";
+  CATENA_ASSIGN_OR_RETURN(const bool is_sparse,
+                          source.make_transfer().is_faster_than_qemu_img(own_format));
+  const std::string first_format = is_verified || is_sparse ? own_format : format;
+  const bool is_direct = first_format == format;
   const std::string first_path = path.string() + (is_direct ? "" : ".qcow2");
-  CATENA_RETURN_IF_ERROR(write_image(source, "raw", first_path, first_format, size_bytes, options));
-  CATENA_RETURN_IF_ERROR(compare_image(first_path, first_format, source, size_bytes, options,
-                                       "a client wrote during the export, or the file is damaged"));
-  return is_direct ? Status()
-                   : write_image(first_path, first_format, path, format, size_bytes, options);
+  if (is_sparse) {
+    ProgressBar progress(source.size_bytes, options.is_progress_visible);
+    CATENA_RETURN_IF_ERROR(write_file(first_path, "", kSecretFileMode));
+    CATENA_RETURN_IF_ERROR(source.make_transfer().write_image(first_path, first_format, progress));
+  } else {
+    CATENA_RETURN_IF_ERROR(write_image(source.image_name, "raw", first_path, first_format,
+                                       source.size_bytes, options));
+  }
+  if (is_verified) {
+    CATENA_RETURN_IF_ERROR(
+        compare_image(first_path, first_format, source, is_sparse, options,
+                      "a client wrote during the export, or the file is damaged"));
+  }
+  return is_direct
+             ? Status()
+             : write_image(first_path, first_format, path, format, source.size_bytes, options);
 }
 
 Result<std::uint64_t> get_written_bytes(AdminClient& client, const admin::VolumeInfo& volume) {
@@ -283,14 +341,14 @@ Result<std::uint64_t> get_written_bytes(AdminClient& client, const admin::Volume
 
 // The comparison misses a change that is undone in between, which takes a write of data.
 Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volume,
-                              const std::string& source, const std::filesystem::path& path,
+                              const VolumeSource& source, const std::filesystem::path& path,
                               const ImageOptions& options) {
   const std::string format = get_image_format(options.file, options.format);
   if (options.is_forced && may_have_writer(volume)) {
     fmt::print(stderr,
                "warning: volume '{}' is attached through {}, so the image may be inconsistent\n",
                volume.name(), volume.attached_gateways(0));
-    return write_image(source, "raw", path, format, volume.size_bytes(), options);
+    return write_volume_image(source, path, format, /*is_verified=*/false, options);
   }
   const Result<std::uint64_t> first_bytes = get_written_bytes(client, volume);
   if (!first_bytes && !options.is_forced) {
@@ -298,7 +356,7 @@ Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volu
                       "cannot check for writes during the export, which --force waives: {}",
                       first_bytes.error().message);
   }
-  CATENA_RETURN_IF_ERROR(write_verified_image(source, path, format, volume.size_bytes(), options));
+  CATENA_RETURN_IF_ERROR(write_volume_image(source, path, format, /*is_verified=*/true, options));
   if (!first_bytes) {
     return {};
   }
@@ -347,14 +405,16 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
   CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_exportable_volume(client, options));
   CATENA_RETURN_IF_ERROR(check_output_file(path, options));
-  CATENA_ASSIGN_OR_RETURN(
-      const std::string source,
-      get_volume_image_name(cluster, options, format_export_name(volume.name(), volume.id())));
-  CATENA_RETURN_IF_ERROR(check_exported_size(source, volume));
+  const std::string export_name = format_export_name(volume.name(), volume.id());
+  CATENA_ASSIGN_OR_RETURN(const std::string image_name,
+                          get_volume_image_name(cluster, options, export_name));
+  CATENA_RETURN_IF_ERROR(check_exported_size(image_name, volume));
+  CATENA_ASSIGN_OR_RETURN(const VolumeSource source,
+                          make_volume_source(cluster, options, export_name, volume.size_bytes()));
   CATENA_RETURN_IF_ERROR(
       write_output_file(path, options, [&](const std::filesystem::path& temporary_path) -> Status {
-        CATENA_RETURN_IF_ERROR(write_consistent_image(client, volume, add_open_timeout(source),
-                                                      temporary_path, options));
+        CATENA_RETURN_IF_ERROR(
+            write_consistent_image(client, volume, source, temporary_path, options));
         // A client may have attached during the copy.
         CATENA_RETURN_IF_ERROR(get_exportable_volume(client, options));
         return {};
@@ -440,14 +500,18 @@ Status export_snapshot(const ClusterConfig& cluster, const ImageOptions& options
     }
     return export_changes(cluster, options, path, *older, *snapshot);
   }
-  CATENA_ASSIGN_OR_RETURN(const std::string source,
-                          get_volume_image_name(cluster, options, get_pinned_name(*snapshot)));
-  CATENA_RETURN_IF_ERROR(run_qemu_img({"info", "-f", "raw", source}));
+  const std::string export_name = get_pinned_name(*snapshot);
+  CATENA_ASSIGN_OR_RETURN(const std::string image_name,
+                          get_volume_image_name(cluster, options, export_name));
+  CATENA_RETURN_IF_ERROR(run_qemu_img({"info", "-f", "raw", image_name}));
+  CATENA_ASSIGN_OR_RETURN(
+      const VolumeSource source,
+      make_volume_source(cluster, options, export_name, snapshot->size_bytes()));
   CATENA_RETURN_IF_ERROR(
       write_output_file(path, options, [&](const std::filesystem::path& temporary_path) {
-        return write_verified_image(add_open_timeout(source), temporary_path,
-                                    get_image_format(options.file, options.format),
-                                    snapshot->size_bytes(), options);
+        return write_volume_image(source, temporary_path,
+                                  get_image_format(options.file, options.format),
+                                  /*is_verified=*/true, options);
       }));
   fmt::print("Exported snapshot {} to {}\n", options.volume, options.file);
   return {};

@@ -19,6 +19,9 @@ class NbdReader {
   NbdReader(const SocketAddress& address, std::string export_name, std::string context,
             Duration reconnect_timeout);
 
+  // Makes the first connection wait for a restarting gateway too.
+  void expect_gateway() { was_connected_ = true; }
+
   // Returns the parts of `range`, which is below 4 GiB long, whose lowest status bit is `is_set`.
   Result<std::vector<Interval>> find_ranges(Interval range, bool is_set);
   // Requests all ranges at once, and returns the data of each.

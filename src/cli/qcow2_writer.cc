@@ -24,6 +24,7 @@ constexpr std::uint32_t kOverlayExtension = 0x43544E41;  // Catena's own, withou
 constexpr std::uint64_t kMaxSizeForSmallClusters = 4 * kTiB;
 constexpr std::uint32_t kSmallClusterBits = 12;
 constexpr std::uint32_t kLargeClusterBits = 14;
+constexpr std::uint32_t kDefaultClusterBits = 16;
 
 void append_big_endian(std::string& bytes, std::uint64_t value, std::size_t length) {
   while (length-- > 0) {
@@ -43,11 +44,14 @@ std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t divisor) {
 
 }  // namespace
 
-Qcow2Writer::Qcow2Writer(const std::filesystem::path& path, std::uint64_t size_bytes)
+Qcow2Writer::Qcow2Writer(const std::filesystem::path& path, std::uint64_t size_bytes, Kind kind)
     : path_(path),
       file_(path, std::ios::binary),
       size_bytes_(size_bytes),
-      cluster_bits_(size_bytes <= kMaxSizeForSmallClusters ? kSmallClusterBits : kLargeClusterBits),
+      kind_(kind),
+      cluster_bits_(kind == Kind::kStandalone                ? kDefaultClusterBits
+                    : size_bytes <= kMaxSizeForSmallClusters ? kSmallClusterBits
+                                                             : kLargeClusterBits),
       l1_table_(
           divide_rounding_up(size_bytes, get_cluster_size() * get_cluster_size() / kEntrySize)) {
   append_bytes(to_bytes(std::string(kHeaderSize, '\0')));
@@ -132,7 +136,9 @@ Status Qcow2Writer::finish(const std::string& backing_name, const std::string& b
   const std::uint64_t l1_offset = append_table(l1_table_);
   const Interval counts = append_reference_counts();
   std::string extensions;
-  append_extension(extensions, kOverlayExtension, "");
+  if (kind_ == Kind::kOverlay) {
+    append_extension(extensions, kOverlayExtension, "");
+  }
   if (!backing_name.empty()) {
     append_extension(extensions, kBackingFormatExtension, backing_format);
   }

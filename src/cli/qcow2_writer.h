@@ -17,8 +17,12 @@ class Qcow2Writer {
  public:
   static constexpr std::size_t kMaxBackingNameSize = 1023;
 
+  // A standalone image has no backing file, and QEMU's default cluster size.
+  enum class Kind : std::uint8_t { kOverlay, kStandalone };
+
   // `path` must exist.
-  Qcow2Writer(const std::filesystem::path& path, std::uint64_t size_bytes);
+  Qcow2Writer(const std::filesystem::path& path, std::uint64_t size_bytes,
+              Kind kind = Kind::kOverlay);
 
   [[nodiscard]] std::uint64_t get_cluster_size() const { return std::uint64_t{1} << cluster_bits_; }
   Status add_data(std::uint64_t offset, ByteSpan data);
@@ -39,6 +43,7 @@ class Qcow2Writer {
   std::filesystem::path path_;
   std::ofstream file_;
   std::uint64_t size_bytes_;
+  Kind kind_;
   std::uint32_t cluster_bits_;
   std::uint64_t file_size_ = 0;
   std::vector<std::uint64_t> l1_table_;

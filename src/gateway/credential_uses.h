@@ -9,27 +9,34 @@
 
 namespace catena {
 
-// Fills GuestReport.credential_uses. It counts clients instead of connections, because an idle QEMU
-// reconnects only with its next request.
+// Fills GuestReport.credential_uses.
 class CredentialUseCounter {
  public:
   explicit CredentialUseCounter(proto::GuestReport& report) : report_(report) {}
 
+  // Counts clients instead of connections, because an idle QEMU reconnects only with its next
+  // request.
   void add_clients(VolumeId volume, ClientTable& clients) {
     for (const ClientSession& session : clients.get_sessions()) {
-      const std::string& identity = session.record.identity().credential();
-      if (identity.empty() || session.record.state() != proto::ClientRecord::ATTACHED) {
-        continue;
+      if (session.record.state() == proto::ClientRecord::ATTACHED) {
+        add_client(volume, session.record.identity().credential());
       }
-      proto::CredentialUse*& use = uses_[identity];
-      if (use == nullptr) {
-        use = report_.add_credential_uses();
-        use->set_identity(identity);
-      }
-      use->set_client_count(use->client_count() + 1);
-      if (use->volume_ids_size() < kMaxVolumeCount) {
-        use->add_volume_ids(volume);
-      }
+    }
+  }
+
+  // `identity` is empty for a client without a credential.
+  void add_client(VolumeId volume, const std::string& identity) {
+    if (identity.empty()) {
+      return;
+    }
+    proto::CredentialUse*& use = uses_[identity];
+    if (use == nullptr) {
+      use = report_.add_credential_uses();
+      use->set_identity(identity);
+    }
+    use->set_client_count(use->client_count() + 1);
+    if (use->volume_ids_size() < kMaxVolumeCount) {
+      use->add_volume_ids(volume);
     }
   }
 

@@ -237,8 +237,16 @@ std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume,
   if (const auto entry = snapshot_exports_.find(volume); entry != snapshot_exports_.end()) {
     const SnapshotExport& snapshot = *entry->second.second;
     VolumeClient* client = find_client(snapshot.volume_id);
-    return client == nullptr ? nullptr
-                             : std::make_unique<SnapshotAttachment>(*parents_, *client, snapshot);
+    if (client == nullptr) {
+      return nullptr;
+    }
+    auto attachment = std::make_unique<SnapshotAttachment>(*parents_, *client, snapshot);
+    if (!identity.credential().empty()) {
+      erase_closed_snapshot_readers();
+      snapshot_readers_.emplace_back(snapshot.volume_id,
+                                     attachment->track_credential(identity.credential()));
+    }
+    return attachment;
   }
   VolumeClient* client = find_client(volume);
   if (client == nullptr ||
@@ -250,6 +258,10 @@ std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume,
     return std::make_unique<CloneAttachment>(context_.loop, *client, session, *parents_);
   }
   return std::make_unique<VolumeAttachment>(context_.loop, *client, session);
+}
+
+void Gateway::erase_closed_snapshot_readers() {
+  std::erase_if(snapshot_readers_, [](const auto& reader) { return reader.second.expired(); });
 }
 
 VolumeClient* Gateway::find_client(VolumeId volume) const {
@@ -503,6 +515,10 @@ void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
     }
   }
   CredentialUseCounter credential_uses(report);
+  erase_closed_snapshot_readers();
+  for (const auto& [volume, credential] : snapshot_readers_) {
+    credential_uses.add_client(volume, *credential.lock());
+  }
   for (const VolumeId volume : list_volume_ids()) {
     credential_uses.add_clients(volume, clients_.at(volume)->get_clients());
     clients_.at(volume)->collect_activity(interval, report);

@@ -120,6 +120,7 @@ class Gateway final : public VolumeDirectory,
   void start_progress_timer();
   void check_progress();
   void evict_unused_volumes();
+  void erase_closed_snapshot_readers();
 
   std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback_;
   std::uint64_t credentials_revision_ = 0;
@@ -138,6 +139,8 @@ class Gateway final : public VolumeDirectory,
   std::unique_ptr<ParentReaders> parents_;
   // By snapshot id, the results of recent lookups and when each was made.
   std::map<VolumeId, std::pair<TimePoint, std::unique_ptr<SnapshotExport>>> snapshot_exports_;
+  // The volume and the credential of each TLS connection to a snapshot, which has no client record.
+  std::vector<std::pair<VolumeId, std::weak_ptr<const std::string>>> snapshot_readers_;
   std::map<VolumeId, std::unique_ptr<FlattenStep>> flatten_steps_;
   Timer progress_timer_;
   Timer eviction_timer_;

@@ -17,6 +17,11 @@ class SnapshotAttachment final : public Attachment {
  public:
   SnapshotAttachment(ParentReaders& parents, VolumeClient& volume, const SnapshotExport& snapshot);
 
+  // Returns a reference to `identity` that expires with this connection.
+  std::weak_ptr<const std::string> track_credential(const std::string& identity) {
+    return credential_ = std::make_shared<const std::string>(identity);
+  }
+
   [[nodiscard]] const proto::VolumeSpec& get_spec() const override { return spec_; }
   void set_spec_callback(std::function<void()> callback) override {
     spec_callback_ = std::move(callback);
@@ -56,6 +61,7 @@ class SnapshotAttachment final : public Attachment {
   Callback close_callback_;
   std::function<void()> spec_callback_;
   std::shared_ptr<Callback> volume_spec_callback_;
+  std::shared_ptr<const std::string> credential_;
   Lifetime lifetime_;
 };
 

@@ -152,6 +152,18 @@ def test_credential_in_use_needs_force_and_its_stopped_clients_are_reported(
     assert cluster.get_status()["summary"]["level"] != "ok"
 
 
+def test_reader_of_a_snapshot_is_a_client_of_its_credential(cluster: Cluster) -> None:
+    def count_clients() -> int:
+        return int(cluster.run_json("credential", "list")[0]["client_count"])
+
+    cluster.run("snapshot", "create", "alpha0@s")
+    handle = TlsClient(cluster, "psk", "host1", "alpha").connect("alpha0@s", is_local=True)
+    wait_until(count_clients, "the reader is listed")
+    assert "1 client on gateway-1" in cluster.run_failing("credential", "revoke", "host1")
+    handle.shutdown()
+    wait_until(lambda: count_clients() == 0, "the reader is no longer listed")
+
+
 def test_gateway_that_is_cut_off_from_the_config_service_applies_a_revocation(
         cluster: Cluster) -> None:
     revoked, other = (TlsClient(cluster, "psk", name, "alpha") for name in ("host1", "host2"))

@@ -12,6 +12,9 @@ from .api_client import ApiClient, ApiError, Json, format_path
 COPY_COUNT = 3
 # A gateway reports the end of a deleted export's client within about a second.
 DETACH_TIMEOUT_SECONDS = 30.0
+# Of the snapshots that the driver takes to clone a volume.
+PRIVATE_SNAPSHOT_PREFIX = "clone-"
+SHARED_SNAPSHOT_PREFIX = PRIVATE_SNAPSHOT_PREFIX + "shared-"
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,10 @@ class NewVolume:
 
 def derive_request_id(name: str) -> int:
     return int.from_bytes(hashlib.sha256(name.encode()).digest()[:8]) | 1
+
+
+def list_exports(volume: Json, snapshot: str = "") -> list[Json]:
+    return [export for export in volume["nvme_exports"] if export["snapshot"] == snapshot]
 
 
 @contextlib.contextmanager
@@ -65,31 +72,75 @@ class Backend:
         deadline = time.monotonic() + DETACH_TIMEOUT_SECONDS
         with ignore_status(HTTPStatus.NOT_FOUND):
             volume = self.get_volume(name)
-            while not volume["nvme_exports"] and time.monotonic() < deadline:
+            while not list_exports(volume) and time.monotonic() < deadline:
                 with ignore_status(HTTPStatus.UNPROCESSABLE_ENTITY):
                     self._change_volume(volume, "DELETE")
                     return
                 time.sleep(1)
             self._change_volume(volume, "DELETE")
 
-    def create_export(self, name: str, host: str) -> Json:
+    def create_snapshot(self, name: str, snapshot: str) -> None:
+        self._change_volume(self.get_volume(name), "POST", "snapshots",
+                            body={"snapshot": snapshot, "request_id": derive_request_id(snapshot)})
+
+    def delete_snapshot(self, name: str, snapshot: str) -> None:
+        """Its clones keep working."""
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            self.delete_exports(name, None, snapshot)
+            self._change_volume(self.get_volume(name), "DELETE", "snapshots", snapshot)
+
+    def revert_snapshot(self, name: str, snapshot: str) -> None:
+        self._delete_snapshots(name, PRIVATE_SNAPSHOT_PREFIX)
+        self._change_volume(self.get_volume(name), "POST", "snapshots", snapshot, "revert", body={})
+
+    def clone_snapshot(self, name: str, snapshot: str, clone: NewVolume) -> None:
+        self._create_in_tenant(
+            clone.tenant, format_path("volumes", name, "snapshots", snapshot, "clone"),
+            {"new_name": clone.name, **clone.get_request_fields()}, self.get_volume(name)["id"])
+
+    def clone_volume(self, name: str, clone: NewVolume) -> None:
+        """A volume has at most 128 snapshots, and an image in Cinder's cache has more clones. So
+        those of a detached volume share one, until it is attached or written in another way."""
+        volume = self.get_volume(name)
+        if not list_exports(volume) and not volume["attached_gateways"]:
+            position = self._api.call("GET", format_path("volumes", name, "position"))
+            snapshot = f"{SHARED_SNAPSHOT_PREFIX}{position['written_bytes']}"
+            with ignore_status(HTTPStatus.NOT_FOUND):  # An attachment has just deleted it.
+                self.create_snapshot(name, snapshot)
+                self.clone_snapshot(name, snapshot, clone)
+                return
+        snapshot = PRIVATE_SNAPSHOT_PREFIX + clone.name
+        try:
+            self.create_snapshot(name, snapshot)
+            self.clone_snapshot(name, snapshot, clone)
+        finally:
+            self.delete_snapshot(name, snapshot)
+
+    def create_export(self, name: str, host: str, snapshot: str = "") -> Json:
         """Cinder attaches a volume to a second host only to move its instance there, so that
         export gets a handover."""
         volume = self.get_volume(name)
-        for export in volume["nvme_exports"]:
-            if export["host"] == host:
-                return dict(export)
-        return self._change_volume(volume, "PUT", "nvme-exports", host,
-                                   body={"handover": bool(volume["nvme_exports"])})
+        exports = {export["host"]: export for export in list_exports(volume, snapshot)}
+        export = exports.get(host) or self._change_volume(
+            volume, "PUT", "nvme-exports", host,
+            body={"snapshot": snapshot, "handover": bool(exports) and not snapshot})
+        if not snapshot:
+            self._delete_snapshots(name, SHARED_SNAPSHOT_PREFIX)
+        return export
 
-    def delete_exports(self, name: str, host: str | None) -> None:
+    def delete_exports(self, name: str, host: str | None, snapshot: str = "") -> None:
         """Without `host`, deletes all. No deleted export can write once this returns."""
         with ignore_status(HTTPStatus.NOT_FOUND):
             volume = self.get_volume(name)
             # Without an export, the request still waits for the effect of an earlier attempt.
-            all_hosts = [export["host"] for export in volume["nvme_exports"]] or ["none"]
+            all_hosts = [export["host"] for export in list_exports(volume, snapshot)] or ["none"]
             for target in all_hosts if host is None else [host]:
-                self._change_volume(volume, "DELETE", "nvme-exports", target)
+                self._change_volume(volume, "DELETE", "nvme-exports", target, snapshot=snapshot)
+
+    def _delete_snapshots(self, name: str, prefix: str) -> None:
+        for entry in self._api.call("GET", format_path("volumes", name, "snapshots"))["snapshots"]:
+            if entry["name"].startswith(prefix):
+                self.delete_snapshot(name, entry["name"])
 
     def _change_volume(self, volume: Json, method: str, *segments: str, body: Json | None = None,
                        **query: object) -> Json:

@@ -17,6 +17,7 @@ from .limits import convert_qos_specs
 GIB = 1 << 30
 # Cinder's objects have no type annotations.
 Context = Any
+Snapshot = Any
 Volume = Any
 
 OPTIONS = [
@@ -128,21 +129,55 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
                 raise
             raise exception.VolumeIsBusy(volume_name=f"{volume.name}: {error}") from error
 
+    @convert_errors()
+    def create_snapshot(self, snapshot: Snapshot) -> None:
+        self._backend.create_snapshot(snapshot.volume_name, snapshot.name)
+
+    @convert_errors()
+    def delete_snapshot(self, snapshot: Snapshot) -> None:
+        self._backend.delete_snapshot(snapshot.volume_name, snapshot.name)
+
+    @convert_errors()
+    def revert_to_snapshot(self, context: Context, volume: Volume, snapshot: Snapshot) -> None:
+        self._backend.revert_snapshot(volume.name, snapshot.name)
+
+    def snapshot_revert_use_temp_snapshot(self) -> bool:
+        """A revert is atomic, and a later snapshot would prevent it."""
+        return False
+
+    @convert_errors()
+    def create_volume_from_snapshot(self, volume: Volume, snapshot: Snapshot) -> None:
+        self._backend.clone_snapshot(snapshot.volume_name, snapshot.name,
+                                     self._describe_new_volume(volume))
+
+    @convert_errors()
+    def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> None:
+        self._backend.clone_volume(src_vref.name, self._describe_new_volume(volume))
+
     def validate_connector(self, connector: Json) -> None:
         if not connector.get("host"):
             raise exception.InvalidConnectorException(missing="host")
 
     @convert_errors()
     def initialize_connection(self, volume: Volume, connector: Json) -> Json:
-        export = self._backend.create_export(volume.name, connector["host"])
-        return {"driver_volume_type": "nvmeof",
-                "data": {"target_nqn": export["subsystem_nqn"], "portals": [self._portal],
-                         "vol_uuid": export["namespace_uuid"], "discard": True}}
+        return self._describe_export(self._backend.create_export(volume.name, connector["host"]))
 
     @convert_errors()
     def terminate_connection(self, volume: Volume, connector: Json | None, **options: Any) -> None:
         """A forced detach has no connector, and ends the attachments of all hosts."""
         self._backend.delete_exports(volume.name, connector["host"] if connector else None)
+
+    @convert_errors()
+    def initialize_connection_snapshot(self, snapshot: Snapshot, connector: Json,
+                                       **options: Any) -> Json:
+        return self._describe_export(
+            self._backend.create_export(snapshot.volume_name, connector["host"], snapshot.name))
+
+    @convert_errors()
+    def terminate_connection_snapshot(self, snapshot: Snapshot, connector: Json | None,
+                                      **options: Any) -> None:
+        self._backend.delete_exports(snapshot.volume_name, connector["host"] if connector else None,
+                                     snapshot.name)
 
     # Cinder requires the next three. An export belongs to one connection, and the zone keeps it.
 
@@ -154,6 +189,11 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def remove_export(self, context: Context, volume: Volume) -> None:
         pass
+
+    def _describe_export(self, export: Json) -> Json:
+        return {"driver_volume_type": "nvmeof",
+                "data": {"target_nqn": export["subsystem_nqn"], "portals": [self._portal],
+                         "vol_uuid": export["namespace_uuid"], "discard": True}}
 
     def _describe_new_volume(self, volume: Volume) -> NewVolume:
         return NewVolume(volume.name, volume.size * GIB,

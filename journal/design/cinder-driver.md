@@ -15,6 +15,18 @@ A key derived from the volume's id was rejected: it would return an earlier refu
 
 `PUT /v1/tenants/{name}` sets the quota, so calling it before each creation would clear an operator's quota. The driver calls it only after a creation has found no tenant.
 
+## Cloning a volume
+
+Catena clones snapshots, and a volume has at most 128, hidden ones included.
+
+| Option | Verdict |
+|---|---|
+| A temporary snapshot for each clone | Right for an attached source. But the 129th machine that boots from a cached image would fail. |
+| Flatten each clone | Copies the image each time, which the cache exists to avoid. |
+| One snapshot for all clones of a detached volume | Chosen. Its name has the volume's write position, so a write outside Cinder ends the sharing. The position ignores trims and zeroes, so each attachment also deletes it. |
+
+A revert fails while a clone reads a later snapshot. Cinder's generic revert is no fallback: it copies sparsely onto the old data if the backend reports `sparse_copy_volume`.
+
 ## Dependencies
 
 The HTTP client is the standard library's. `requests` drops the token when it follows a redirect to another host, which the leader is. The driver follows a redirect only to an address of the cluster file.

@@ -64,3 +64,16 @@ The guest test failed once, at load 115, with an error line in `dmesg`. The asse
 The guess was a readahead, which Linux marks fail-fast and so does not resend. Pausing the gateway under a buffered read and then killing it gave
 `I/O error, dev nvme0c0n1, sector 0 op 0x0:(READ) flags 0x4080700` at once, and the reader still got the right data. No target can prevent that line. The test now provokes it in each run, and
 accepts only lines with that flag. That the first failure was this line is inferred, not seen.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| Linux 6.1 in QEMU through a gateway restart, a head's loss, a 45 s stall and a handover | Passed on the first run; 105 core-seconds |
+| libFuzzer with ASan and UBSan on the target, the budget and `Stream` | 260,675 inputs in 401 s, no finding |
+| 90 simulated migrations, with a restart of the target's gateway, the source's or the head at 150 µs steps | No write of a target failed, and none of a source succeeded |
+| The admission of the kernel's own socket, which the relay of the guest test hides | A gateway of an ordinary user inside the guest admitted it. A whole cluster inside the guest did not start within 400 s on a loaded machine, so no I/O has run on a kernel's own loopback |
+
+The last check showed that a refusal named no parameter, so the kernel blamed byte 0 of the command. It now names the subsystem NQN.
+
+Nobody had the specification's text here. The layouts were written from memory, and checked against a real kernel, nvme-cli and the receive path of the Linux driver's source.

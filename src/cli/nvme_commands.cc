@@ -4,11 +4,29 @@
 #include "base/assign_or_return.h"
 #include "cli/commands.h"
 #include "cli/volume_access.h"
+#include "wire/export_name.h"
 
 namespace catena {
 namespace {
 
-constexpr const char* kHostHelp = "A name for the host that connects";
+template <typename Request>
+void add_export_arguments(const AdminCommand& command, Request* request) {
+  const auto set_name = [=](const std::string& text) {
+    const SnapshotName name = parse_snapshot_name(text);
+    if (is_snapshot_name(text) && name.snapshot.empty()) {
+      throw CLI::ValidationError("name", fmt::format("'{}' has no snapshot after '@'", text));
+    }
+    request->set_name(name.volume);
+    request->set_snapshot(name.snapshot);
+  };
+  command.app.add_option_function<std::string>("name", set_name, "VOLUME, or VOLUME@SNAPSHOT")
+      ->required();
+  command.add_argument("host,--host", request->mutable_host(), "A name for the host that connects");
+}
+
+std::string format_source(const std::string& volume, const std::string& snapshot) {
+  return snapshot.empty() ? volume : format_snapshot_name(volume, snapshot);
+}
 
 // The host never gives up, so that a fault stalls its I/O and fails none.
 Result<std::string> format_connect_command(const GatewayEndpoint& gateway,
@@ -44,12 +62,12 @@ Result<GatewayEndpoint> find_nvme_gateway(ClusterConfig cluster, const std::stri
 }
 
 void add_create_command(CLI::App& group) {
-  const AdminCommand command(group, "create",
-                             "Export a volume to a host, and print the command that connects it");
+  const AdminCommand command(
+      group, "create",
+      "Export a volume or snapshot to a host, and print the command that connects it");
   auto* create = command.request->mutable_create_nvme_export();
   const auto gateway_id = std::make_shared<std::string>();
-  command.add_argument("name", create->mutable_name(), "Name of the volume");
-  command.add_argument("host,--host", create->mutable_host(), kHostHelp);
+  add_export_arguments(command, create);
   command.app.add_option("--host-nqn", *create->mutable_host_nqn(), "Admit only this host NQN");
   command.app.add_flag_callback(
       "--handover", [=] { create->set_handover(true); },
@@ -107,8 +125,8 @@ void add_list_command(CLI::App& group) {
     std::vector<TableRow> rows{{"VOLUME", "NUMBER", "HOST", "HANDOVER", "SUBSYSTEM NQN"}};
     for (const admin::NvmeExportInfo& info : exports) {
       json.add_element(info);
-      rows.push_back({info.volume(), std::to_string(info.number()), info.host(),
-                      info.handover() ? "yes" : "no", info.subsystem_nqn()});
+      rows.push_back({format_source(info.volume(), info.snapshot()), std::to_string(info.number()),
+                      info.host(), info.handover() ? "yes" : "no", info.subsystem_nqn()});
     }
     context.is_json ? json.print() : print_table(rows);
     return {};
@@ -119,21 +137,22 @@ void add_delete_command(CLI::App& group) {
   const AdminCommand command(group, "delete",
                              "Delete an export, which closes its connections and ends its writes");
   auto* deletion = command.request->mutable_delete_nvme_export();
-  command.add_argument("name", deletion->mutable_name(), "Name of the volume");
-  command.add_argument("host,--host", deletion->mutable_host(), kHostHelp);
+  add_export_arguments(command, deletion);
   command.set_action([=](const CommandContext& context, admin::Request& request) -> Status {
     CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume,
                             get_volume(context.client, deletion->name()));
     request.set_expected_id(volume.id());
     // Also without an export, because an earlier deletion may not have reached the chain.
     CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
-    if (std::ranges::count(volume.nvme_exports(), deletion->host(), &admin::NvmeExportInfo::host) ==
-        0) {
-      return make_error(ErrorCode::kNotFound, "volume '{}' has no export to host '{}'",
-                        volume.name(), deletion->host());
+    const std::string source = format_source(volume.name(), deletion->snapshot());
+    if (std::ranges::none_of(volume.nvme_exports(), [=](const admin::NvmeExportInfo& info) {
+          return info.host() == deletion->host() && info.snapshot() == deletion->snapshot();
+        })) {
+      return make_error(ErrorCode::kNotFound, "'{}' has no export to host '{}'", source,
+                        deletion->host());
     }
-    context.report(response, fmt::format("Deleted the export of volume {} to {}", volume.name(),
-                                         deletion->host()));
+    context.report(response,
+                   fmt::format("Deleted the export of {} to {}", source, deletion->host()));
     return {};
   });
 }

@@ -7,6 +7,8 @@ namespace {
 
 // Above the time that the lookup of a volume may take.
 constexpr Duration kHandshakeTimeout = 30s;
+// Marks the offset of an invalid parameter as one in the data, and not in the command.
+constexpr std::uint32_t kParameterInData = 1U << 16U;
 
 std::string read_nqn(const std::array<char, 256>& field) {
   return {field.begin(), std::ranges::find(field, '\0')};
@@ -108,16 +110,22 @@ void Handshake::read_connect_data() {
            fmt::format("record_format={}, expected 0", record_format));
   } else if (queue_size < 2 || queue_size > kMaxQueueSize) {
     refuse(StatusCode::kInvalidConnectParameter,
-           fmt::format("queue_size={}, expected 2 to {}", queue_size, kMaxQueueSize));
+           fmt::format("queue_size={}, expected 2 to {}", queue_size, kMaxQueueSize),
+           offsetof(Command, dword11));
   } else {
     handler_.handle_connect(*this, request);
   }
 }
 
-void Handshake::refuse(StatusCode code, std::string_view cause) {
+void Handshake::refuse(StatusCode code, std::string_view cause, std::uint64_t result) {
   context_.log_warning("refused an NVMe connection: {}", cause);
-  queue_.send_completion(command_.id, code);
+  queue_.send_completion(command_.id, code, result);
   queue_.close();
+}
+
+void Handshake::refuse_subsystem(std::string_view cause) {
+  refuse(StatusCode::kInvalidConnectParameter, cause,
+         kParameterInData | offsetof(ConnectData, subsystem_nqn));
 }
 
 }  // namespace catena::nvme

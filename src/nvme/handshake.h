@@ -23,7 +23,9 @@ class Handshake final : private StreamHandler {
             const std::optional<ConnectRequest>& request = std::nullopt);
 
   // Answers the Connect command, logs `cause` and closes the connection.
-  void refuse(StatusCode code, std::string_view cause);
+  void refuse(StatusCode code, std::string_view cause, std::uint64_t result = 0);
+  // The same, and names the subsystem NQN as the invalid parameter.
+  void refuse_subsystem(std::string_view cause);
   // Only destruction may follow.
   DetachedStream detach() { return queue_.get_stream().detach(); }
   // Returns a callback that runs `function` unless the connection has closed.

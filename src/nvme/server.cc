@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "gateway/export_identity.h"
+#include "wire/export_name.h"
 #include "wire/nvme_export.h"
 
 namespace catena::nvme {
@@ -60,7 +61,7 @@ DetachedStream Server::take_connection(Handshake& handshake) {
 void Server::handle_connect(Handshake& handshake, const ConnectRequest& request) {
   const std::optional<SubsystemName> name = parse_subsystem_nqn(request.subsystem_nqn);
   if (!name) {
-    handshake.refuse(StatusCode::kInvalidConnectParameter, describe_unknown_subsystem(request));
+    handshake.refuse_subsystem(describe_unknown_subsystem(request));
     return;
   }
   if (Server& target = select_server_(name->volume_name); &target != this) {
@@ -74,21 +75,31 @@ void Server::handle_connect(Handshake& handshake, const ConnectRequest& request)
     connect_io_queue(handshake, request);
     return;
   }
+  find_volume(handshake, name->volume_name, name->volume_id,
+              [this, &handshake, request, name](const proto::VolumeSpec& volume) {
+                open_export(handshake, request, volume, name->export_number);
+              });
+}
+
+void Server::find_volume(Handshake& handshake, const std::string& name, VolumeId id,
+                         std::function<void(const proto::VolumeSpec&)> callback) {
   proto::ClientIdentity identity;
-  identity.set_pinned_volume_id(name->volume_id);
-  directory_.find_volume(
-      name->volume_name, identity,
-      handshake.guard([this, &handshake, request, name](const Result<proto::VolumeSpec>& volume) {
-        if (volume) {
-          create_controller(handshake, request, *volume, name->export_number);
-          return;
-        }
-        handshake.refuse(volume.error().code == ErrorCode::kNotFound
-                             ? StatusCode::kInvalidConnectParameter
-                             : StatusCode::kControllerBusy,
-                         fmt::format("volume '{}': {}", absl::CEscape(name->volume_name),
-                                     volume.error().message));
-      }));
+  identity.set_pinned_volume_id(id);
+  const auto finish = [&handshake, name,
+                       callback = std::move(callback)](const Result<proto::VolumeSpec>& volume) {
+    if (volume) {
+      callback(*volume);
+      return;
+    }
+    const std::string cause =
+        fmt::format("volume '{}': {}", absl::CEscape(name), volume.error().message);
+    if (volume.error().code == ErrorCode::kNotFound) {
+      handshake.refuse_subsystem(cause);
+    } else {
+      handshake.refuse(StatusCode::kControllerBusy, cause);
+    }
+  };
+  directory_.find_volume(name, identity, handshake.guard(finish));
 }
 
 void Server::connect_io_queue(Handshake& handshake, const ConnectRequest& request) {
@@ -105,16 +116,17 @@ void Server::connect_io_queue(Handshake& handshake, const ConnectRequest& reques
                   absl::CEscape(request.subsystem_nqn), request.controller_id, request.queue_id));
 }
 
-void Server::create_controller(Handshake& handshake, const ConnectRequest& request,
-                               const proto::VolumeSpec& volume, std::uint32_t export_number) {
+void Server::open_export(Handshake& handshake, const ConnectRequest& request,
+                         const proto::VolumeSpec& volume, std::uint32_t export_number) {
+  if (export_number > volume.export_table().last_number()) {
+    // This gateway may not have learned of a new export yet.
+    handshake.refuse(StatusCode::kControllerBusy, describe_unknown_subsystem(request));
+    return;
+  }
   const proto::NvmeExport* nvme_export = find_export(volume, export_number);
   if (nvme_export == nullptr ||
       format_subsystem_nqn(volume, *nvme_export) != request.subsystem_nqn) {
-    // This gateway may not have learned of a new export yet.
-    handshake.refuse(export_number > volume.export_table().last_number()
-                         ? StatusCode::kControllerBusy
-                         : StatusCode::kInvalidConnectParameter,
-                     describe_unknown_subsystem(request));
+    handshake.refuse_subsystem(describe_unknown_subsystem(request));
     return;
   }
   if (!nvme_export->host_nqn().empty() && nvme_export->host_nqn() != request.host_nqn) {
@@ -123,14 +135,31 @@ void Server::create_controller(Handshake& handshake, const ConnectRequest& reque
                                  absl::CEscape(request.host_nqn), nvme_export->host_nqn()));
     return;
   }
+  if (nvme_export->snapshot_id() == 0) {
+    create_controller(handshake, request, volume, *nvme_export);
+    return;
+  }
+  find_volume(handshake, format_snapshot_name(volume.name(), nvme_export->snapshot_name()),
+              nvme_export->snapshot_id(),
+              [this, &handshake, request, export_number](const proto::VolumeSpec& snapshot) {
+                if (const proto::NvmeExport* current = find_export(snapshot, export_number)) {
+                  create_controller(handshake, request, snapshot, *current);
+                } else {
+                  handshake.refuse_subsystem(describe_unknown_subsystem(request));
+                }
+              });
+}
+
+void Server::create_controller(Handshake& handshake, const ConnectRequest& request,
+                               const proto::VolumeSpec& volume,
+                               const proto::NvmeExport& nvme_export) {
   if (controllers_.erase(request.subsystem_nqn) != 0) {
     count_probe("nvme.controller_replaced");
   }
   std::unique_ptr<Attachment> attachment =
       context_.memory_budget.has_connection_capacity(volume.id(), volume.tenant())
-          ? directory_.attach_volume(
-                volume.id(),
-                make_export_identity(volume.id(), *nvme_export, get_start_time(*nvme_export)))
+          ? directory_.attach_volume(volume.id(), make_export_identity(volume.id(), nvme_export,
+                                                                       get_start_time(nvme_export)))
           : nullptr;
   if (attachment == nullptr) {
     handshake.refuse(StatusCode::kControllerBusy,
@@ -141,7 +170,7 @@ void Server::create_controller(Handshake& handshake, const ConnectRequest& reque
   Controller::Handler& handler = *this;
   controllers_[request.subsystem_nqn] =
       std::make_unique<Controller>(context_, handler, take_connection(handshake), request,
-                                   last_controller_id_, *nvme_export, std::move(attachment));
+                                   last_controller_id_, nvme_export, std::move(attachment));
 }
 
 void Server::remove_controller(Controller& controller) {

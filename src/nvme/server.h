@@ -34,8 +34,14 @@ class Server final : private Handshake::Handler, private Controller::Handler {
   // Ends `handshake`.
   DetachedStream take_connection(Handshake& handshake);
   void connect_io_queue(Handshake& handshake, const ConnectRequest& request);
+  // Calls `callback` unless the lookup fails, which refuses the connection, or the handshake ends.
+  void find_volume(Handshake& handshake, const std::string& name, VolumeId id,
+                   std::function<void(const proto::VolumeSpec&)> callback);
+  void open_export(Handshake& handshake, const ConnectRequest& request,
+                   const proto::VolumeSpec& volume, std::uint32_t export_number);
+  // `volume` may be a snapshot.
   void create_controller(Handshake& handshake, const ConnectRequest& request,
-                         const proto::VolumeSpec& volume, std::uint32_t export_number);
+                         const proto::VolumeSpec& volume, const proto::NvmeExport& nvme_export);
 
   ServerContext context_;
   VolumeDirectory& directory_;

@@ -148,7 +148,7 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
     case admin::Request::kAttachVolume:
       return start_volume_attachment(context_, request.attach_volume());
     case admin::Request::kCreateNvmeExport:
-      return make_finished_operation(create_nvme_export(context_, request.create_nvme_export()));
+      return start_nvme_export_creation(context_, request.create_nvme_export());
     case admin::Request::kDeleteNvmeExport:
       return start_nvme_export_deletion(context_, request.delete_nvme_export());
     case admin::Request::kConfirmWitness:

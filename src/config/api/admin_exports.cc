@@ -6,10 +6,12 @@
 #include <array>
 
 #include "base/assign_or_return.h"
+#include "config/api/admin_snapshots.h"
 #include "config/api/admin_volumes.h"
 #include "config/chains/volume_controller.h"
 #include "config/rebuild/missed_specs.h"
 #include "config/status/export_report.h"
+#include "wire/export_name.h"
 #include "wire/nvme_export.h"
 
 namespace catena::config {
@@ -76,12 +78,8 @@ Status check_new_export(const Catalog& catalog, const proto::VolumeSpec& spec) {
 }
 
 Status add_export(const AdminContext& context, const proto::VolumeSpec& spec,
-                  const admin::CreateNvmeExportRequest& request) {
+                  const admin::CreateNvmeExportRequest& request, std::uint64_t snapshot_id) {
   CATENA_RETURN_IF_ERROR(check_new_export(context.catalog, spec));
-  if (!request.snapshot().empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "snapshot={}: only a volume can be exported",
-                      quote_text(request.snapshot()));
-  }
   change_exports(context.catalog, spec.id(), [&](proto::NvmeExportTable& table) {
     table.set_last_number(table.last_number() + 1);
     proto::NvmeExport& entry = *table.add_exports();
@@ -89,25 +87,27 @@ Status add_export(const AdminContext& context, const proto::VolumeSpec& spec,
     entry.set_uuid(generate_uuid(context.catalog));
     entry.set_host(request.host());
     entry.set_host_nqn(request.host_nqn());
+    entry.set_snapshot_name(request.snapshot());
+    entry.set_snapshot_id(snapshot_id);
     entry.set_has_handover(request.handover());
     entry.set_creation_time(context.zone.options.get_unix_time());
   });
   return {};
 }
 
-}  // namespace
-
-AdminResult create_nvme_export(const AdminContext& context,
-                               const admin::CreateNvmeExportRequest& request) {
-  CATENA_RETURN_IF_ERROR(validate_name("host", request.host()));
-  CATENA_RETURN_IF_ERROR(validate_host_nqn(request.host_nqn()));
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                          find_named_volume(context.zone.chains, request.name()));
-  const proto::VolumeSpec& spec = volume->record.volume().spec();
+AdminResult find_or_add_export(const AdminContext& context, const proto::VolumeSpec& spec,
+                               const admin::CreateNvmeExportRequest& request,
+                               std::uint64_t snapshot_id) {
   if (find_host_export(spec, request) == nullptr) {
-    CATENA_RETURN_IF_ERROR(add_export(context, spec, request));
+    CATENA_RETURN_IF_ERROR(add_export(context, spec, request, snapshot_id));
   }
   const proto::NvmeExport& entry = *find_host_export(spec, request);
+  if (entry.snapshot_id() != snapshot_id) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "a deleted snapshot {} is still exported to {}; delete that export first",
+                      quote_text(format_snapshot_name(spec.name(), request.snapshot())),
+                      entry.host());
+  }
   if (entry.host_nqn() != request.host_nqn() || entry.has_handover() != request.handover()) {
     return make_error(ErrorCode::kAlreadyExists,
                       "volume {} is already exported to {}, with host_nqn={} and handover={}",
@@ -117,6 +117,51 @@ AdminResult create_nvme_export(const AdminContext& context,
   admin::Response response;
   *response.mutable_nvme_export() = describe_nvme_export(spec, entry);
   return response;
+}
+
+// Only the chain knows the snapshots.
+AdminOperation start_snapshot_export(const AdminContext& context, VolumeId id,
+                                     const admin::CreateNvmeExportRequest& request) {
+  admin::VolumeName query;
+  query.set_name(request.name());
+  return [&context, id, request,
+          list_snapshots =
+              start_snapshot_listing(context, query)]() mutable -> std::optional<AdminResult> {
+    std::optional<AdminResult> listing = list_snapshots();
+    if (!listing || !*listing) {
+      return listing;
+    }
+    const auto& snapshots = (*listing)->snapshot_list().snapshots();
+    const auto snapshot =
+        std::ranges::find(snapshots, request.snapshot(), &admin::SnapshotInfo::name);
+    const Result<const VolumeState*> volume =
+        find_named_volume(context.zone.chains, request.name());
+    if (snapshot == snapshots.end() || !volume || (*volume)->id != id) {
+      return make_error(ErrorCode::kNotFound, "snapshot {} does not exist",
+                        quote_text(format_snapshot_name(request.name(), request.snapshot())));
+    }
+    return find_or_add_export(context, (*volume)->record.volume().spec(), request, snapshot->id());
+  };
+}
+
+}  // namespace
+
+Result<AdminOperation> start_nvme_export_creation(const AdminContext& context,
+                                                  const admin::CreateNvmeExportRequest& request) {
+  CATENA_RETURN_IF_ERROR(validate_name("host", request.host()));
+  CATENA_RETURN_IF_ERROR(validate_host_nqn(request.host_nqn()));
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_named_volume(context.zone.chains, request.name()));
+  if (request.snapshot().empty()) {
+    return make_finished_operation(
+        find_or_add_export(context, volume->record.volume().spec(), request, 0));
+  }
+  if (request.handover()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "handover=true is invalid for snapshot {}, which is read-only",
+                      quote_text(request.snapshot()));
+  }
+  return start_snapshot_export(context, volume->id, request);
 }
 
 Result<AdminOperation> start_nvme_export_deletion(const AdminContext& context,

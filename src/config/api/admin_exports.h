@@ -6,8 +6,8 @@
 // the chain learn them, and a rebuild recovers them.
 namespace catena::config {
 
-AdminResult create_nvme_export(const AdminContext& context,
-                               const admin::CreateNvmeExportRequest& request);
+Result<AdminOperation> start_nvme_export_creation(const AdminContext& context,
+                                                  const admin::CreateNvmeExportRequest& request);
 // Succeeds also if the export does not exist, once no deleted export can write any more.
 Result<AdminOperation> start_nvme_export_deletion(const AdminContext& context,
                                                   const admin::DeleteNvmeExportRequest& request);

@@ -216,6 +216,31 @@ def test_host_is_told_of_growth_and_of_the_read_only_flag(cluster):
     assert controller.read(BLOCK_SIZE, 31 * MIB) == make_block("a")
 
 
+def test_snapshot_export_is_read_only_and_never_leads_to_a_later_snapshot(cluster):
+    writer = Controller(create_export(cluster, "host1"))
+    writer.write(make_block("a"))
+    assert "does not exist" in cluster.run_failing("nvme", "create", "v@s", "host1")
+    assert "no snapshot after" in cluster.run_failing("nvme", "create", "v@", "host1")
+    cluster.run("snapshot", "create", "v@s")
+    writer.write(make_block("b"))
+    export = create_export(cluster, "host1", volume="v@s")
+    reader = Controller(export)
+    assert reader.identify_namespace()[99] == 1
+    assert get_failure_status(reader.write, make_block("x")) == raw_nvme.WRITE_PROTECTED
+    assert reader.read(BLOCK_SIZE) == make_block("a")
+
+    cluster.run("snapshot", "delete", "v@s")
+    cluster.run("snapshot", "create", "v@s")
+    assert get_failure_status(Controller, export) == raw_nvme.INVALID_CONNECT_PARAMETER
+    assert "still exported" in cluster.run_failing("nvme", "create", "v@s", "host1")
+    cluster.run("nvme", "delete", "v@s", "host1")
+    with pytest.raises(ConnectionError):
+        reader.admin_queue.receive_reply()
+    assert Controller(create_export(cluster, "host1", volume="v@s")).read(BLOCK_SIZE) == (
+        make_block("b"))
+    writer.write(make_block("c"))
+
+
 def test_bench_verifies_a_deep_queue_through_a_gateway_restart(cluster):
     uri = f"nvme://{cluster.get_node('gateway-1')['nvme_address']}"
     assert "limit of NVMe" in cluster.run_failing("bench", "v", "--uri", uri, "--sizes", "2M")

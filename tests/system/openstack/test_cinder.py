@@ -146,9 +146,46 @@ def check_attachments(cloud, cluster):
     cloud.delete_resource("volume", volume_id)
 
 
+def access_volume(cloud, cluster, volume_id, new_character=None):
+    """Returns the first block of the volume, and then may overwrite it."""
+    attachment = Attachment(cloud, cluster, volume_id)
+    block = attachment.controller.read(BLOCK_SIZE)
+    if new_character:
+        attachment.controller.write(make_block(new_character))
+    attachment.detach()
+    return block
+
+
+def check_snapshots_and_clones(cloud, cluster):
+    volume_id = cloud.create_resource("volume", size=1)
+    attachment = Attachment(cloud, cluster, volume_id)
+    attachment.controller.write(make_block("a"))
+    snapshot_id = cloud.create_resource("snapshot", volume_id=volume_id, force=True)
+    attachment.controller.write(make_block("b"))
+    attachment.detach()
+    clone_ids = {"a": cloud.create_resource("volume", size=2, snapshot_id=snapshot_id)}
+    assert show_volume(cluster, clone_ids["a"])["size_bytes"] == 2 * GIB
+    cloud.run_action(volume_id, "revert", "available", snapshot_id=snapshot_id)
+    cloud.wait_for_status("snapshot", snapshot_id, "available")
+    assert access_volume(cloud, cluster, volume_id, "c") == make_block("a")
+
+    clone_ids["c"] = cloud.create_resource("volume", size=1, source_volid=volume_id)
+    attachment = Attachment(cloud, cluster, volume_id)
+    attachment.controller.write(make_block("d"))
+    clone_ids["d"] = cloud.create_resource("volume", size=1, source_volid=volume_id)
+    attachment.detach()
+    cloud.delete_resource("snapshot", snapshot_id)
+    assert cluster.run_json("snapshot", "list", f"volume-{volume_id}") == []
+    cloud.delete_resource("volume", volume_id)
+    for character, clone_id in clone_ids.items():
+        assert access_volume(cloud, cluster, clone_id) == make_block(character)
+        cloud.delete_resource("volume", clone_id)
+
+
 def test_cinder_runs_each_operation(cloud, cluster):
     check_capacity(cloud)
     check_limits_and_tenants(cloud, cluster)
     cluster.kill(cluster.get_status()["config"]["leader"])
     check_attachments(cloud, cluster)
+    check_snapshots_and_clones(cloud, cluster)
     assert cluster.run_json("volume", "list") == []

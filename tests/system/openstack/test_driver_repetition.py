@@ -69,8 +69,9 @@ def test_clones_share_a_snapshot_only_while_their_source_is_unchanged(cluster, b
     write_source(b"b")
     assert clone_source("c3")[1] == b"b"
     # This changes the volume, but not its write position.
-    Controller({**backend.create_export("v", "h"), "address": cluster.get_node("gateway-1")[
-        "nvme_address"]}).io_queue.run_command(WRITE_ZEROES, 0, 0, 7)
+    controller = Controller({**backend.create_export("v", "h"),
+                             "address": cluster.get_node("gateway-1")["nvme_address"]})
+    controller.io_queue.run_command(WRITE_ZEROES, 0, 0, 7)
     backend.delete_exports("v", "h")
     assert clone_source("c4")[1] == b"\0"
 

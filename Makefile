@@ -28,6 +28,8 @@ AS_ROOT := $(if $(filter 0,$(shell id -u)),,unshare --map-root-user)
 MAKE_TOGETHER := $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 # Where compilers and linters run beside tests, they get only the processor time that those leave.
 BACKGROUND := nice -n 19
+# They run in virtual time, so they can wait for the processor too.
+SIMULATED_TESTS := ^(spin_model|sim.*|store_test|config_test|recovery_simulation_test)$$
 
 # With LINT_BASE, only the files that differ from that commit.
 list_files = $(wildcard $(shell git ls-files --others --exclude-standard $(1); \
@@ -60,7 +62,8 @@ check:
 	+@$(MAKE_TOGETHER) BACKGROUND= LINT_BASE=$(LINT_BASE) lint quick-unit-test smoke-test
 
 unit-test: build-all test-packages
-	ctest --test-dir build --parallel $(JOBS) --output-on-failure
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure -E '$(SIMULATED_TESTS)'
+	$(BACKGROUND) ctest --test-dir build --parallel $(JOBS) --output-on-failure -R '$(SIMULATED_TESTS)'
 
 quick-unit-test: build-all test-packages
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure -E '^(spin_model|simulator_seeds)$$'

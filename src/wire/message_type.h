@@ -59,8 +59,8 @@ enum class MessageType : std::uint16_t {
   kCommitQueryReply = 53,      // CommitQuery
   kHandover = 54,              // proto::Handover
   kHandoverReply = 55,         // proto::Handover
-  kFlattenStep = 100,       // proto::FlattenStep
-  kFlattenStepReply = 101,  // proto::FlattenStep
+  kFlattenStep = 100,          // proto::FlattenStep
+  kFlattenStepReply = 101,     // proto::FlattenStep
 
   // Failure detection.
   kProbeRequest = 56,  // ProbeRequest

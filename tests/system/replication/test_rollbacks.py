@@ -211,10 +211,10 @@ def test_credential_that_the_store_has_forgotten_opens_nothing(cluster, work_dir
     assert can_read(reissued, "other")
     cluster.run("credential", "revoke", "revoked")
     cluster.run("credential", "revoke", "suspended")
-    # Only a gateway's first report to the new leader may take longer, and the refusal of the
-    # forgotten certificate, which is listed for 30 s after the gateway has reported it.
+    # Only a gateway's first report to the new leader may take longer, and the refusals of the
+    # clients above, which are listed for 30 s after the gateway has reported them.
     for problem in cluster.get_status()["problems"]:
-        assert problem["kind"] == "gateway_unknown" or (
+        assert problem["kind"] in ("gateway_unknown", "credential_refused") or (
             (method, problem["kind"]) == ("x509", "credentials_lost")
             and "of 1 credentials" in problem["reason"] and "forgotten" in problem["reason"])
     wait_until(lambda: cluster.get_status()["problems"] == [], "the status lists no problem")

@@ -8,13 +8,13 @@ import pytest
 from harness import require_condition, wait_until
 
 
-def apply_inventory(cluster, extra_hosts, defaults=""):
+def apply_inventory(cluster, extra_hosts, defaults="", options=()):
     text = f'capacity = "32M"\ndata_directory = "data"\n{defaults}\n'
     for index, name in enumerate("abc", start=1):
         text += (f'[[hosts]]\nname = "{name}"\naddress = "192.0.2.{index}"\nrack = "rack-{name}"\n'
                  f"config = true\nservers = 1\nbase_port = {7000 + 1000 * index}\n")
     (path := cluster.directory / "inventory.toml").write_text(text + extra_hosts)
-    return cluster.try_command("init", path, "--dir", cluster.directory)
+    return cluster.try_command("init", path, "--dir", cluster.directory, *options)
 
 
 @pytest.mark.parametrize("default", ["true", "false"], ids=["override", "control_default"])
@@ -31,7 +31,7 @@ def test_hosts_directory_lists_only_current_hosts(empty_cluster, is_retired):
     """The loops of docs/deployment.md iterate over that directory."""
     host = '[[hosts]]\nname = "a2"\naddress = "192.0.2.9"\ngateways = 1\n'
     apply_inventory(empty_cluster, host if is_retired else "")
-    apply_inventory(empty_cluster, "")
+    apply_inventory(empty_cluster, "", options=["--remove", "a2"] if is_retired else [])
     assert sorted(os.listdir(empty_cluster.directory / "hosts")) == ["a", "b", "c"]
 
 

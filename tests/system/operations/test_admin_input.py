@@ -9,7 +9,8 @@ import urllib.request
 from harness import make_block
 
 VALID_STRINGS = {"name": "v", "server": "storage-9", "gateway": "gateway-2", "tenant": "default",
-                 "identity": "host", "key": "recovery.replace_delay"}
+                 "identity": "host", "key": "recovery.replace_delay", "host": "h",
+                 "snapshot": "s"}
 EXTREME_VALUES = {"integer": [1, 2**32, 2**63 - 1, 2**63, 2**64 - 1], "boolean": [True],
                   "string": ["", "x" * 128, "x" * 4000, "\0", "\u00e9" * 300, "{}%n", "storage-0",
                              "storage-1048575", "gateway-4294967295", "config-1"],

@@ -32,6 +32,18 @@ that is written in between is reported as a hole, which it never was.
 
 A failed read of several blocks is repeated block by block, so that one damaged block fails no reader of its neighbor. Mirrors of a popular image are not built.
 
+In `bench/clones.py`, 200 clones read 20,000 requests and 780 MiB a second through one gateway. These runs were on tmpfs and a machine at a load of 50 to 60, so
+the quiet volume's p99 was 6 to 8 ms before the storm, and only large differences mean something.
+
+| Copy out of the cache | Quiet p99, same gateway | Other gateway | Unpaced storm |
+|---|---|---|---|
+| `std::ranges::copy` (two runs) | 2.1x, 9.0x | 1.1x, 1.5x | 783 to 964 MiB/s |
+| `memcpy` (three runs) | 3.1x to 5.5x | 1.5x to 5.0x | 1,119 to 1,310 MiB/s |
+
+The first profile had 2.8 of the gateway's four threads busy, a quarter of that in the inlined `std::ranges::copy`. The target of 2x is missed on the same gateway. Each
+cached read still costs a round trip to the clone's own chain, which must say that the block is unwritten, and the threads serve their sockets in
+order of arrival. The next step would be for an owner to remember which blocks it has not written.
+
 ## Flattening
 
 The design had the head pull from the parent under a grant. A server would then need the ancestors' records, their losses and a second copy of the

@@ -27,7 +27,7 @@ NORMAL_NAMES = tuple(f"normal{index}" for index in range(16))
 NORMAL_SIZE_MIB = 16
 ALL_NAMES = (*VOLUME_NAMES, *NORMAL_NAMES)
 REQUEST_COST_BYTES = 4096  # A request's share of a resource, besides its bytes.
-UNSHARED_DELAY_SECONDS = 3.5  # After the last small request, credits stay enforced for this long.
+UNSHARED_DELAY_SECONDS = 2  # After the last small request, large ones yield for this long.
 
 BULK = Workload(VOLUME_NAMES[:1], depth=16, sizes="1m", is_sequential=True)
 CHECKPOINT = Workload(VOLUME_NAMES[:1], depth=4, sizes="1m")

@@ -61,10 +61,33 @@ bool RequestWindow::is_new_to_chain(const Entry& entry) const {
   return entry.send_count == 0 || entry.epoch != volume_.epoch();
 }
 
+bool RequestWindow::exceeds_share(const GuestRequest& request) const {
+  return is_large_transfer(get_transfer_size(request.kind, request.remaining_range)) &&
+         (!congestion_window_.has_capacity() || pause_timer_.is_running());
+}
+
 bool RequestWindow::has_byte_capacity(const GuestRequest& request) const {
-  const bool is_large = is_large_transfer(get_transfer_size(request.kind, request.remaining_range));
-  return transfer_bytes_ < kMaxTransferBytes &&
-         (!is_large || (congestion_window_.has_capacity() && !pause_timer_.is_running()));
+  return transfer_bytes_ < kMaxTransferBytes && !exceeds_share(request);
+}
+
+void RequestWindow::update_share_wait(const GuestRequest* next_request) {
+  const bool is_waiting = next_request != nullptr && exceeds_share(*next_request);
+  if (is_waiting && !share_wait_start_) {
+    share_wait_start_ = context_.loop.get_time();
+  } else if (!is_waiting && share_wait_start_) {
+    share_wait_ += context_.loop.get_time() - *share_wait_start_;
+    share_wait_start_.reset();
+  }
+}
+
+Duration RequestWindow::take_share_wait(TimePoint now) {
+  if (share_wait_start_) {
+    share_wait_ += now - std::exchange(*share_wait_start_, now);
+  }
+  // A stall, in which no answer opens the window, is no wait for a share.
+  const bool is_stalled = get_oldest_start_time() <= now - kMaxTurnDelay;
+  const Duration share_wait = std::exchange(share_wait_, 0ns);
+  return is_stalled ? 0ns : share_wait;
 }
 
 void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> fragment,

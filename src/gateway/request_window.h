@@ -40,6 +40,11 @@ class RequestWindow {
   }
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
 
+  // `next_request` is the first that waits for this window, or null.
+  void update_share_wait(const GuestRequest* next_request);
+  // Returns for how long requests have waited for the CongestionWindow since the last call.
+  Duration take_share_wait(TimePoint now);
+
   // Keeps the messages but sends none, and they count as no stall.
   void suspend();
   void handle_new_epoch();
@@ -97,6 +102,7 @@ class RequestWindow {
   EntryMap entries_;
 
  private:
+  [[nodiscard]] bool exceeds_share(const GuestRequest& request) const;
   [[nodiscard]] bool is_new_to_chain(const Entry& entry) const;
   bool is_reachable(const Route& route);
   std::optional<Route> select_route(const Entry& entry, TimePoint now);
@@ -117,6 +123,8 @@ class RequestWindow {
   std::uint64_t transfer_bytes_ = 0;
   CongestionWindow congestion_window_;
   Timer pause_timer_;
+  std::optional<TimePoint> share_wait_start_;
+  Duration share_wait_{};
 
   int route_index_ = 0;
   TimePoint route_expiry_time_;  // The preferred route is then tried again.

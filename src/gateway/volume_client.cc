@@ -486,6 +486,7 @@ bool VolumeClient::check_rate_limits(TimePoint now) {
 
 template <typename Window>
 bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) {
+  window.update_share_wait(waiting.empty() ? nullptr : &waiting.front());
   auto request = waiting.begin();
   if (request != waiting.end() && !window.can_admit(*request)) {
     request = find_overtaking_request(waiting);
@@ -691,6 +692,11 @@ void VolumeClient::collect_activity(Duration interval, proto::GuestReport& repor
   for (const ClientSession& session : clients_.get_sessions()) {
     held_time = std::max(held_time, session.get_held_duration());
   }
+  Duration share_wait{};
+  for_each_window([&](RequestWindow& window) {
+    share_wait = std::max(share_wait, window.take_share_wait(now));
+  });
+  meter_.add_share_wait(share_wait);
   meter_.finish_period(get_spec().id(), now, interval, is_attached_ ? get_waiting_time(now) : 0ns,
                        held_time, report);
 }

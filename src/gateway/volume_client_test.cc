@@ -183,6 +183,30 @@ TEST_F(VolumeClientTest, SmallWriteOvertakesOnlyLargeOnesThatItDoesNotOverlap) {
   EXPECT_THAT(take_writes(), IsEmpty());
 }
 
+TEST_F(VolumeClientTest, ReportsTheWaitForItsShareOnlyWhileLargeWritesYield) {
+  const auto attachment = attach_as_owner();
+  const auto measure_share_wait = [&] {
+    config_requests_.clear();
+    for (int round = 0; round < 120; ++round) {
+      attachment->write(0, make_data(kMiB), record_result());
+      run_for(10ms);
+      for (const SentWrite& write : take_writes()) {
+        reply_to(write);
+      }
+    }
+    Duration share_wait{};
+    for (const auto& [replica, request] : config_requests_) {
+      for (const proto::VolumeActivity& activity : request.guest_report().volumes()) {
+        share_wait += Duration(activity.share_wait_ns());
+      }
+    }
+    return share_wait;
+  };
+  EXPECT_EQ(measure_share_wait(), 0ns);
+  contention_ = Contention::kCongested;
+  EXPECT_GT(measure_share_wait(), 500ms);
+}
+
 TEST_F(VolumeClientTest, AllocationQueryPassesItsRangeLimitToTheServer) {
   const auto attachment = attach_as_owner();
   attachment->query_allocation(0, kMiB, 1, record_result());

@@ -32,8 +32,7 @@ TableRow make_row(const std::string& name, const std::string& owner,
           format_latencies(io.read_p50_seconds(), io.read_p99_seconds()),
           format_latencies(io.write_p50_seconds(), io.write_p99_seconds()),
           fmt::format("{:.0f}", std::ceil(io.errors_per_second())),
-          fmt::format("{:.2f} s/s", io.throttled_seconds_per_second()),
- fmt::format("{:.2f} s/s", io.share_wait_seconds_per_second())};
+          fmt::format("{:.2f} s/s", io.throttled_seconds_per_second())};
 }
 
 void print_top(const admin::TopRequest& request, const admin::TopList& list) {
@@ -41,7 +40,7 @@ void print_top(const admin::TopRequest& request, const admin::TopList& list) {
   const bool is_servers = request.group() == "servers";
   std::vector<TableRow> rows{
       {"NAME", is_servers ? "RACK" : "TENANT", "READS/S", "WRITES/S", "READ", "WRITTEN",
-       "READ P50 / P99", "WRITE P50 / P99", "ERRORS/S", "THROTTLED", "SHARE WAIT"},
+       "READ P50 / P99", "WRITE P50 / P99", "ERRORS/S", "THROTTLED"},
       make_row("(zone)", "", list.zone())};
   for (const admin::TopList::Entry& entry : list.entries()) {
     rows.push_back(make_row(entry.name(), entry.owner(), entry.io()));

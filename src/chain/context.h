@@ -7,6 +7,7 @@
 #include "base/lifetime.h"
 #include "chain/block_client.h"
 #include "chain/commit_queue.h"
+#include "chain/contention_monitor.h"
 #include "chain/forwarding_policy.h"
 #include "chain/request_memory.h"
 #include "chain/space_ledger.h"
@@ -65,6 +66,7 @@ struct ChainContext {
   BlockClient block_client{loop, transport};
   CommitQueue commit_queue{loop, transport};
   ForwardingPolicy forwarding{forward_after_sync};
+  ContentionMonitor contention;
   ChainMetrics metrics;
   std::uint64_t ungranted_bandwidth = kMinUngrantedBandwidth;  // See proto::HeartbeatReply.
   std::uint64_t status_sequence = 0;

@@ -199,11 +199,15 @@ void Reader::start_fetch(Read read) {
 void Reader::fetch_data(Read read) {
   const Interval range = get_range(read.request);
   const TimePoint start_time = context_.loop.get_time();
+  replicator_.record_request(read.request.block_count, start_time);
   repairer_.read_repairing(range, lifetime_.guard([this, start_time, read = std::move(read)](
                                                       Result<ReadResult> result) mutable {
     const TimePoint now = context_.loop.get_time();
     context_.metrics.read_latencies.add_latency(now - start_time);
     if (result) {
+      context_.contention.record_read(result->blocks.data.size(), now - start_time, now);
+      read.contention = context_.contention.get_read_contention(now - start_time,
+                                                                result->disk_request_count, now);
       read.block_count = read.request.block_count;
       read.payload = std::move(result->blocks);
     } else {
@@ -259,7 +263,7 @@ void Reader::answer(Client& client, const Read& read) {
   ++context_.metrics.read_count;
   context_.metrics.read_bytes += read.payload.data.size();
   send_read_reply(context_.transport, read.gateway, read.request, read.status, read.block_count,
-                  read.payload);
+                  read.payload, read.contention);
 }
 
 }  // namespace catena

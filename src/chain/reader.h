@@ -47,6 +47,7 @@ class Reader {
     ReplyStatus status = ReplyStatus::kOk;
     std::uint64_t block_count = 0;
     BlockData payload;
+    Contention contention = Contention::kNone;
 
     [[nodiscard]] Read make_refusal() const {
       return {gateway, request, previous_request_time, ReplyStatus::kRetryLater};

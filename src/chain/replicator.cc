@@ -55,6 +55,7 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
   probe_number_ = std::max(probe_number_, progress.probe_number);
   predecessor_durable_index_ = std::max(predecessor_durable_index_, progress.durable_index);
   awaited_index_ = std::max(awaited_index_, progress.awaited_index);
+  predecessor_contention_ = progress.contention;
 
   if (record && record->index == log_.get_last_index() + 1 && has_record_space()) {
     append(std::move(*record));
@@ -133,6 +134,8 @@ void Replicator::append(Record record) {
   if (position_.is_head()) {
     credit_minimum_ = 0;
   }
+  largest_unsynced_block_count_ =
+      std::max<std::uint64_t>(largest_unsynced_block_count_, record.blocks.get_block_count());
   log_.append(std::move(record));
   if (position_.is_head() && needs_prompt_commit(log_.get_records().back())) {
     awaited_index_ = log_.get_last_index();
@@ -205,7 +208,8 @@ Progress Replicator::make_progress() const {
           .credit_demand = credit_demand_,
           .credit_minimum = credit_minimum_,
           .probe_number = probe_number_,
-          .resend_count = resend_count_};
+          .resend_count = resend_count_,
+          .contention = get_contention()};
 }
 
 std::uint64_t Replicator::get_remaining_credit() const {
@@ -245,11 +249,17 @@ void Replicator::start_credit_round(std::uint32_t round) {
 void Replicator::start_sync() {
   syncing_index_ = log_.get_last_index();
   const TimePoint start_time = context_.loop.get_time();
+  const std::uint64_t block_count = std::exchange(largest_unsynced_block_count_, 0);
+  if (block_count != 0) {
+    record_request(block_count, start_time);
+  }
   context_.store.sync_volume(
-      position_.volume, lifetime_.guard([this, index = syncing_index_, start_time] {
+      position_.volume, lifetime_.guard([this, index = syncing_index_, block_count, start_time] {
         const TimePoint now = context_.loop.get_time();
+        context_.contention.record_sync(block_count * kBlockSize, now - start_time, now);
         context_.metrics.sync_latencies.add_latency(now - start_time);
         context_.forwarding.record_sync(now - start_time);
+        local_contention_ = context_.contention.get_contention(now - start_time, now);
         local_durable_index_ = index;
         schedule_flush();
       }));
@@ -287,7 +297,8 @@ void Replicator::commit_through(LogIndex index) {
       break;
     }
     if (get_tag(record).reply_server == context_.self) {
-      acknowledge_record(context_.transport, position_.volume, position_.epoch, record);
+      acknowledge_record(context_.transport, position_.volume, position_.epoch, record,
+                         get_contention());
     }
   }
   request_commit_message(log_.get_commit_index() < awaited_index_ ||

@@ -49,6 +49,10 @@ class Replicator {
   }
   // Returns whether the store can take another uncommitted record of this volume.
   [[nodiscard]] bool has_record_space() const;
+  // Tells the server's ContentionMonitor of a read or write of this volume.
+  void record_request(std::uint64_t block_count, TimePoint now) {
+    context_.contention.record_request(block_count * kBlockSize, last_large_request_time_, now);
+  }
 
   // The remaining functions are for the head.
 
@@ -83,6 +87,9 @@ class Replicator {
   enum class CommitNeed : std::uint8_t { kNone, kDelayable, kUrgent };
 
   [[nodiscard]] Progress make_progress() const;
+  [[nodiscard]] Contention get_contention() const {
+    return std::max(local_contention_, predecessor_contention_);
+  }
   [[nodiscard]] bool may_allocate_locally() const;
   [[nodiscard]] bool may_successors_allocate() const {
     return !successor_state_ || successor_state_->may_allocate != 0;
@@ -116,6 +123,10 @@ class Replicator {
   LogIndex awaited_index_ = 0;  // The last record whose commit this or an earlier member needs.
   std::multimap<LogIndex, Callback> commit_waiters_;
 
+  std::uint64_t largest_unsynced_block_count_ = 0;
+  TimePoint last_large_request_time_ = TimePoint::min();
+  Contention local_contention_ = Contention::kNone;
+  Contention predecessor_contention_ = Contention::kNone;
 
   std::optional<TimePoint> sample_time_;  // Of the probe that measures a round trip.
   std::uint16_t resend_count_ = 0;

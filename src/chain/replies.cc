@@ -68,7 +68,8 @@ void send_reply(Transport& transport, NodeId receiver, const proto::OwnershipRep
   send_protobuf(transport, receiver, Lane::kData, MessageType::kOwnershipReply, reply);
 }
 
-void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, const Record& record) {
+void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, const Record& record,
+                        Contention contention) {
   const RecordTag tag = get_tag(record);
   if (!tag.is_write()) {  // Only a head of release 0.2.1 names a reply server for it.
     send_session_reply(transport, tag.gateway,
@@ -90,6 +91,7 @@ void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, cons
        .commit_index = record.index,
        .gateway = tag.gateway,
        .operation = is_zero ? Operation::kZero : Operation::kWrite,
+       .contention = contention,
        .is_version_2 = static_cast<std::uint8_t>(tag.kind == RecordKind::kSessionWrite ||
                                                  tag.kind == RecordKind::kSessionZero)});
 }
@@ -104,13 +106,15 @@ void send_owner_query(Transport& transport, const proto::OwnerQuery& query) {
 }
 
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
-                     ReplyStatus status, std::uint64_t block_count, const BlockData& payload) {
+                     ReplyStatus status, std::uint64_t block_count, const BlockData& payload,
+                     Contention contention) {
   const ReadReply reply{.volume = request.volume,
                         .epoch = request.epoch,
                         .request_id = request.request_id,
                         .block_count = block_count,
                         .status = status,
-                        .retry_after_ms = get_retry_after_ms(status)};
+                        .retry_after_ms = get_retry_after_ms(status),
+                        .contention = contention};
   transport.send(gateway, Lane::kData, MessageType::kReadReply, get_object_bytes(reply),
                  payload.checksums, payload.data);
 }

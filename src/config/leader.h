@@ -103,6 +103,7 @@ class Leader {
   bool has_heard_all_servers_ = false;  // Or has waited long enough for them.
   std::unique_ptr<Rebuild> rebuild_;
   AdminDispatcher admin_;
+  TimePoint small_request_time_ = TimePoint::min();  // When a heartbeat last reported any.
   TimePoint schedule_time_ = kDistantPast;
   TimePoint tick_time_;
   PeriodicTask tick_task_;

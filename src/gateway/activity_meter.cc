@@ -35,11 +35,6 @@ void ActivityMeter::add_throttling(TimePoint now, Duration delay) {
   throttling_end_ = now + delay;
 }
 
-void ActivityMeter::add_share_wait(Duration duration) {
-  has_request_ |= duration > 0ns;
-  share_wait_ += duration;
-}
-
 void ActivityMeter::finish_period(VolumeId volume, TimePoint now, Duration interval,
                                   Duration waiting_time, Duration held_time,
                                   proto::GuestReport& report) {
@@ -71,7 +66,6 @@ void ActivityMeter::finish_period(VolumeId volume, TimePoint now, Duration inter
   }
   const Duration future_time = std::max<Duration>(throttling_end_ - now, 0ns);
   activity.set_throttled_ns((std::exchange(throttled_time_, future_time) - future_time).count());
-  activity.set_share_wait_ns(std::exchange(share_wait_, 0ns).count());
   activity.set_waiting_ns(is_stalled ? waiting_time.count() : 0);
   activity.set_held_ns(is_held ? held_time.count() : 0);
   requests_ = {};

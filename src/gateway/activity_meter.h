@@ -18,8 +18,6 @@ class ActivityMeter {
   void add_request(bool is_write, std::uint64_t byte_count, Duration latency, IoStatus status);
   // A request waits for the volume's limits from `now` for `delay`.
   void add_throttling(TimePoint now, Duration delay);
-  // Requests have waited for the volume's credit for `duration`.
-  void add_share_wait(Duration duration);
 
   // Adds the period to `report` and starts the next, if it has lasted for `interval`, errors have
   // begun, or a stall or hold has begun or ended. `waiting_time` is the age of the oldest
@@ -44,7 +42,6 @@ class ActivityMeter {
   proto::ErrorCounts errors_;
   Duration throttled_time_{};  // Until throttling_end_, which may lie in the future.
   TimePoint throttling_end_;
-  Duration share_wait_{};
 };
 
 }  // namespace catena

@@ -1,4 +1,4 @@
-// The units and the control law that all credits share (journal/design/fair-sharing.md).
+// The units and the control law that all credits share (journal/design/backlog-drain.md).
 #pragma once
 
 #include <algorithm>
@@ -6,7 +6,6 @@
 #include <cstdint>
 
 #include "base/block.h"
-#include "gateway/knob.h"
 
 namespace catena {
 
@@ -28,7 +27,7 @@ class Credit {
   // credit is `nominal_credit`. Senders that share a queue see the same ratio, so their credits are
   // equal, and 16 times as many senders only double the latency.
   static double get_target(double nominal_credit, double latency_ratio) {
-    return nominal_credit / std::pow(latency_ratio, KNOB(EXPONENT, 4));
+    return nominal_credit / std::pow(latency_ratio, 4);
   }
 
   explicit Credit(double value) : value_(std::clamp<double>(value, kMin, kMax)) {}
@@ -40,7 +39,7 @@ class Credit {
   void approach_target(double target, std::uint64_t cost, std::uint64_t cost_in_flight) {
     const double round_trips =
         static_cast<double>(cost) / static_cast<double>(std::max(cost_in_flight, cost));
-    const double step = std::clamp(KNOB(GAIN, kGain) * std::log(target / value_), -kMaxStep, kMaxStep);
+    const double step = std::clamp(kGain * std::log(target / value_), -kMaxStep, kMaxStep);
     *this = Credit(value_ * std::exp(step * round_trips));
   }
 

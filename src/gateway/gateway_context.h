@@ -10,7 +10,6 @@
 #include "gateway/client_store.h"
 #include "gateway/exclusion_client.h"
 #include "gateway/server_monitor.h"
-#include "gateway/zone_sharing.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 
@@ -30,7 +29,6 @@ struct GatewayContext {
   EventLoop& loop;
   Transport& transport;
   ServerMonitor& monitor;
-  ZoneSharing& sharing;
   ClientStore& client_store;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.

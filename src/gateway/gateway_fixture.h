@@ -289,6 +289,7 @@ class GatewayFixture : public testing::Test {
                       .gateway = write.gateway,
                       .operation = write.operation,
                       .status = status,
+                      .contention = contention_,
                       .is_version_2 = write.is_version_2});
     transport_.handler->handle_message(write.reply_server, Lane::kData, server.messages[0].type,
                                        server.messages[0].body);
@@ -347,6 +348,7 @@ class GatewayFixture : public testing::Test {
   std::set<NodeId> silent_replicas_;
   std::vector<std::pair<NodeId, proto::GatewayRequest>> config_requests_;
   std::vector<IoResult> results_;
+  Contention contention_ = Contention::kNone;  // Reported in write replies.
 };
 
 }  // namespace catena

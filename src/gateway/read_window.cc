@@ -20,8 +20,8 @@ ReadWindow::ReadWindow(GatewayContext& context, const proto::Volume& volume, Han
       next_request_id_(context.loop.get_random() / 2),
       client_id_(context.loop.get_random()) {}
 
-bool ReadWindow::can_admit(const GuestRequest& /*request*/) const {
-  return entries_.size() < kRequestWindow;
+bool ReadWindow::can_admit(const GuestRequest& request) const {
+  return entries_.size() < kRequestWindow && has_byte_capacity(request);
 }
 
 std::uint32_t ReadWindow::get_readable_members() const {
@@ -78,7 +78,7 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
       (fragment.kind == RequestKind::kRead
            ? store_data(fragment, std::move(payload))
            : store_allocation(fragment, reply.block_count, std::move(payload)))) {
-    finish_entry(position, IoStatus::kOk);
+    finish_entry(position, IoStatus::kOk, reply.contention);
   } else {
     handle_damage(position, sender);
   }

@@ -6,9 +6,9 @@
 
 #include "base/backoff.h"
 #include "base/lifetime.h"
+#include "gateway/congestion_window.h"
 #include "gateway/gateway_context.h"
 #include "gateway/guest_request.h"
-#include "gateway/volume_credit.h"
 #include "wire/volume.pb.h"
 
 namespace catena {
@@ -23,13 +23,12 @@ class RequestWindow {
     virtual ~Handler() = default;
     // The fragment has left the window.
     virtual void finish_fragment(const Fragment& fragment, IoStatus status) = 0;
+    // Also called when a pause between large transfers has ended.
     virtual void dispatch_requests() = 0;
   };
 
   RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler);
   virtual ~RequestWindow() = default;
-
-  VolumeCredit& get_credit() { return credit_; }
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   // Returns when the oldest message was added, or TimePoint::max() if there is none. The wait for
@@ -82,12 +81,14 @@ class RequestWindow {
 
   // Ends a suspension, and sends every message again.
   void resume_sending();
+  [[nodiscard]] bool has_byte_capacity(const GuestRequest& request) const;
   void add_entry(std::uint64_t number, std::optional<Fragment> fragment, TimePoint now);
   // Sends the entry, or queues it if the transport's queue is long.
   void transmit_entry(EntryMap::value_type& item, TimePoint now);
   void refuse_entry(Entry& entry, Duration retry_after);
   // Removes an entry that has its final reply, and passes its fragment to the handler.
-  void finish_entry(EntryMap::iterator position, IoStatus status);
+  void finish_entry(EntryMap::iterator position, IoStatus status,
+                    Contention contention = Contention::kNone);
   // Removes an entry that has its final reply, and returns its fragment, which is still unfinished.
   Fragment extract_fragment(EntryMap::iterator position);
 
@@ -109,9 +110,13 @@ class RequestWindow {
   void send_backlog();
   void retry_refused_entries();
   void record_answer(const Entry& entry, IoStatus status);
+  void finish_large_transfer(std::uint64_t byte_count, TimePoint start_time, IoStatus status,
+                             Contention contention);
 
   Handler& handler_;
-  VolumeCredit credit_;
+  std::uint64_t transfer_bytes_ = 0;
+  CongestionWindow congestion_window_;
+  Timer pause_timer_;
 
   int route_index_ = 0;
   TimePoint route_expiry_time_;  // The preferred route is then tried again.
@@ -136,7 +141,7 @@ class RequestWindow {
   // Until then, messages draw on the credit of the BacklogQueue.
   TimePoint backlog_end_time_ = TimePoint::min();
   std::optional<std::uint64_t> turn_cost_;  // During a turn, what it has sent.
-  Timer turn_timer_;  // Runs while a turn is awaited, and bounds the wait.
+  Timer turn_timer_;                        // Runs while a turn is awaited, and bounds the wait.
   Lifetime turn_lifetime_;
 };
 

@@ -418,19 +418,14 @@ bool VolumeClient::check_rate_limits(TimePoint now) {
 
 template <typename Window>
 bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) {
-  if (waiting.empty() || !window.can_admit(waiting.front())) {
+  auto request = waiting.begin();
+  if (request != waiting.end() && !window.can_admit(*request)) {
+    request = find_overtaking_request(waiting);
+  }
+  if (request == waiting.end() || !window.can_admit(*request)) {
     return false;
   }
   const TimePoint now = context_.loop.get_time();
-  VolumeCredit& credit = window.get_credit();
-  auto request = waiting.begin();
-  if (!credit.check_admission(request->transfer_size, now)) {
-    request = credit.has_small_allowance() ? find_overtaking_request(waiting) : waiting.end();
-    if (request == waiting.end() || !window.can_admit(*request)) {
-      return false;
-    }
-    count_probe("gateway.small_request_overtook");
-  }
   if (!request->is_prepaid && !check_rate_limits(now)) {
     return false;
   }
@@ -441,7 +436,7 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
     request->prepayment_bytes -= byte_count;
     return true;
   }
-  Fragment fragment = take_fragment(request, context_.zeroes, credit.get_fragment_size());
+  Fragment fragment = take_fragment(request, context_.zeroes);
   if (!request->is_prepaid) {
     rate_limiter_.consume(fragment.index == 0 ? 1 : 0, fragment.get_transfer_size(), now);
   }
@@ -618,11 +613,6 @@ void VolumeClient::collect_activity(Duration interval, proto::GuestReport& repor
   for (const ClientSession& session : clients_.get_sessions()) {
     held_time = std::max(held_time, session.get_held_duration());
   }
-  Duration share_wait{};
-  for_each_window([&](RequestWindow& window) {
-    share_wait = std::max(share_wait, window.get_credit().take_wait_time(now));
-  });
-  meter_.add_share_wait(share_wait);
   meter_.finish_period(get_spec().id(), now, interval, is_attached_ ? get_waiting_time(now) : 0ns,
                        held_time, report);
 }

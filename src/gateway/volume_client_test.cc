@@ -150,63 +150,37 @@ TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
   EXPECT_EQ(take_write().request_number, kRequestWindow + 1);
 }
 
-TEST_F(VolumeClientTest, SmallRequestsOvertakeWaitingLargeOnes) {
+TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileServersReportContention) {
   const auto attachment = attach_as_owner();
-  attachment->write(kMiB, make_data(8 * kMiB), record_result());
-  attachment->read(kMiB, 8 * kMiB, record_result());
-  EXPECT_THAT(take_writes(), SizeIs(16));
-  EXPECT_THAT(take_reads(), SizeIs(16));
-
-  write_blocks(*attachment, 1);
-  attachment->read(8 * kMiB, kBlockSize, record_result());
-  EXPECT_EQ(take_write().offset, 0);
-  EXPECT_EQ(take_read().block_count, 1);
-}
-
-TEST_F(VolumeClientTest, SmallWriteFollowsTheWaitingLargeOneThatItOverlaps) {
-  const auto attachment = attach_as_owner();
-  attachment->write(0, make_data(5 * kMiB), record_result());
+  attachment->write(0, make_data(16 * kMiB), record_result());
   const std::vector<SentWrite> first_writes = take_writes();
-  attachment->write((5 * kMiB) - 512, make_data(512), record_result());
-  EXPECT_THAT(take_writes(), IsEmpty());
+  EXPECT_THAT(first_writes, SizeIs(16));
+  run_for(1ms);
 
+  contention_ = Contention::kCongested;
   for (const SentWrite& write : first_writes) {
     reply_to(write);
   }
-  const std::vector<SentWrite> writes = take_writes();
-  ASSERT_THAT(writes, SizeIs(5));
-  EXPECT_EQ(writes.back().length, 512);
-}
-
-TEST_F(VolumeClientTest, NoWriteOfANewAttachmentOvertakesEarlierWrites) {
-  const auto first = attach_as_owner();
-  first->write(kMiB, make_data(8 * kMiB), record_result());
-  take_writes();
-  const auto second = attach_volume();
-  write_blocks(*second, 2);
   EXPECT_THAT(take_writes(), IsEmpty());
+  run_for(20ms);
+  const SentWrite only_write = take_write();
+
+  contention_ = Contention::kNone;
+  reply_to(only_write);
+  EXPECT_THAT(take_writes(), SizeIs(16));
 }
 
-TEST_F(VolumeClientTest, HeavyVolumeYieldsAndReportsItsWait) {
+TEST_F(VolumeClientTest, SmallWriteOvertakesOnlyLargeOnesThatItDoesNotOverlap) {
   const auto attachment = attach_as_owner();
-  attachment->write(0, make_data(32 * kMiB), record_result());
-  std::vector<SentWrite> writes;
-  for (int round = 0; round < 100; ++round) {
-    writes = take_writes();
-    run_for(writes.at(0).length == kBlockSize ? 1ms : 15ms);
-    for (const SentWrite& write : writes) {
-      reply_to(write);
-    }
-  }
-  EXPECT_THAT(writes, ElementsAre(testing::Field(&SentWrite::length, 64 * kKiB)));
-  std::uint64_t share_wait_ns = 0;
-  for (const auto& [replica, request] : config_requests_) {
-    EXPECT_FALSE(request.has_light_volume());
-    for (const proto::VolumeActivity& activity : request.guest_report().volumes()) {
-      share_wait_ns += activity.share_wait_ns();
-    }
-  }
-  EXPECT_GT(Duration(share_wait_ns), 500ms);
+  attachment->write(kMiB, make_data(8 * kMiB), record_result());
+  contention_ = Contention::kCongested;
+  const std::vector<SentWrite> first_writes = take_writes();
+  reply_to(first_writes.front());
+
+  write_blocks(*attachment, 1);
+  EXPECT_EQ(take_write().offset, 0);
+  attachment->write((9 * kMiB) - 512, make_data(512), record_result());
+  EXPECT_THAT(take_writes(), IsEmpty());
 }
 
 TEST_F(VolumeClientTest, AllocationQueryPassesItsRangeLimitToTheServer) {

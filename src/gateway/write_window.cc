@@ -66,7 +66,8 @@ bool WriteWindow::can_admit(const GuestRequest& request) const {
       })) {
     return false;
   }
-  return watermark >= drain_number_ && last_number_ - watermark < kRequestWindow;
+  return watermark >= drain_number_ && last_number_ - watermark < kRequestWindow &&
+         has_byte_capacity(request);
 }
 
 void WriteWindow::add_fragment(Fragment fragment, TimePoint now) {
@@ -144,7 +145,7 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     // that rejects it, or it could overwrite them.
     drain_number_ = std::max(drain_number_, reply.request_number);
   }
-  finish_entry(position, *status);
+  finish_entry(position, *status, reply.contention);
 }
 
 void WriteWindow::split_write(EntryMap::iterator position) {

@@ -269,6 +269,7 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
   heartbeat.set_received_recovery_bytes(context_.metrics.received_recovery_bytes);
   heartbeat.set_repaired_block_count(context_.metrics.repaired_block_count);
+  heartbeat.set_has_small_requests(context_.contention.has_small_requests(now));
   heartbeat.set_replica_count(stored_volumes_.size());
   heartbeat.set_inventory_digest(inventory_digest_);
   if (const proto::DiskStamp* stamp = stamper_->find_echo()) {

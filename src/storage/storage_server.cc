@@ -112,6 +112,7 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
         if (reply->has_stamp_offer()) {
           replicas_->handle_stamp_offer(reply->term(), reply->stamp_offer());
         }
+        replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
         replicas_->get_context().ledger.set_space_expected(reply->is_space_expected());
         replicas_->get_context().ungranted_bandwidth =
             std::max(reply->ungranted_bandwidth(), kMinUngrantedBandwidth);

@@ -25,7 +25,7 @@ void GuestLoad::add_activity(const proto::VolumeActivity& activity, int sign,
   const auto add_requests = [&](const proto::RequestCounts& counts, Requests& requests) {
     requests.request_rate += get_rate(count_requests(counts));
     requests.byte_rate += get_rate(counts.byte_count());
-    if ((activity.throttled_ns() != 0 || activity.share_wait_ns() != 0) && throttled_latency == ThrottledLatency::kOmitted) {
+    if (activity.throttled_ns() != 0 && throttled_latency == ThrottledLatency::kOmitted) {
       return;
     }
     requests.latency_microsecond_rate += get_rate(counts.total_latency_ns() / 1000);
@@ -41,7 +41,6 @@ void GuestLoad::add_activity(const proto::VolumeActivity& activity, int sign,
   const proto::ErrorCounts& errors = activity.errors();
   error_rate_ += get_rate(errors.no_space() + errors.io() + errors.fenced() + errors.refused());
   throttled_microsecond_rate_ += get_rate(activity.throttled_ns() / 1000);
-  share_wait_microsecond_rate_ += get_rate(activity.share_wait_ns() / 1000);
 }
 
 admin::IoStatistics GuestLoad::describe() const {
@@ -60,7 +59,6 @@ admin::IoStatistics GuestLoad::describe() const {
       to_rate(reads.latency_microsecond_rate + writes.latency_microsecond_rate) / 1e6);
   statistics.set_errors_per_second(to_rate(error_rate_));
   statistics.set_throttled_seconds_per_second(to_rate(throttled_microsecond_rate_) / 1e6);
-  statistics.set_share_wait_seconds_per_second(to_rate(share_wait_microsecond_rate_) / 1e6);
   return statistics;
 }
 

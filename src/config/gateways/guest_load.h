@@ -15,8 +15,8 @@ std::uint64_t count_requests(const proto::RequestCounts& counts);
 // restores the previous sum exactly.
 class GuestLoad {
  public:
-  // The wait for a limit or a share is part of a guest's latency, but says nothing about servers or
-  // the zone, whose p99 it would dominate.
+  // The wait for a limit is part of a guest's latency, but says nothing about servers or the zone,
+  // whose p99 it would dominate.
   enum class ThrottledLatency : std::uint8_t { kIncluded, kOmitted };
 
   // `sign` is 1 to add the report, and -1 to remove it.
@@ -43,7 +43,6 @@ class GuestLoad {
   std::array<Requests, 2> requests_;  // Reads, and writes.
   std::int64_t error_rate_ = 0;
   std::int64_t throttled_microsecond_rate_ = 0;
-  std::int64_t share_wait_microsecond_rate_ = 0;
 };
 
 }  // namespace catena::config

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 #include <ranges>
-#include <set>
 
 #include "base/units.h"
 #include "config/chains/attachments.h"
@@ -24,7 +23,6 @@ constexpr double kMinSampleIops = 100;  // With fewer requests, one of them deci
 // The share of fast writes by which a slow server must fall below every other.
 constexpr double kMinFastFractionGap = 0.1;
 constexpr double kMinThrottledFraction = 0.05;
-constexpr std::size_t kNamedNeighborCount = 3;
 constexpr double kDeepQueueDepth = 8;
 constexpr double kBytesPerRequestCost = 16 * 1024;
 
@@ -327,12 +325,6 @@ double get_cost(const LoadMetrics& metrics) {
          (metrics[std::to_underlying(LoadMetric::kBandwidth)] / kBytesPerRequestCost);
 }
 
-std::string format_load(const admin::IoStatistics& io) {
-  return fmt::format(
-      "{:.0f} IOPS and {}/s", io.read_iops() + io.write_iops(),
-      format_size(static_cast<std::uint64_t>(io.read_bandwidth() + io.write_bandwidth())));
-}
-
 // Finds a volume that causes most of the load of one member, and always has a request in progress.
 std::optional<Problem> find_busy_neighbor(const ZoneView& zone, const proto::Volume& volume) {
   for (const proto::Member& member : volume.members()) {
@@ -355,10 +347,12 @@ std::optional<Problem> find_busy_neighbor(const ZoneView& zone, const proto::Vol
             .severity = Severity::kNotice,
             .reason = fmt::format(
                 "it shares {} with volume {} of tenant {}, which causes {:.0f}% of that server's "
-                "load: {}",
+                "load: {:.0f} IOPS and {}/s",
                 server.id, spec.name(), spec.tenant(),
                 100 * get_cost(entry->second.metrics) / total_cost,
-format_load(io)),
+                io.read_iops() + io.write_iops(),
+                format_size(
+                    static_cast<std::uint64_t>(io.read_bandwidth() + io.write_bandwidth()))),
             .action = fmt::format("Limit the neighbor with `catena volume update {} --iops-limit N "
                                   "--bandwidth-limit SIZE`",
                                   spec.name()),
@@ -367,33 +361,6 @@ format_load(io)),
     }
   }
   return std::nullopt;
-}
-
-// Names the busiest other volumes of its servers.
-Problem describe_share_wait(const ZoneView& zone, const proto::Volume& volume,
-                            const admin::IoStatistics& io) {
-  std::set<std::pair<double, VolumeId>, std::greater<>> neighbors;
-  for (const proto::Member& member : volume.members()) {
-    for (const VolumeId id : zone.chains.get_inventory(NodeId{member.server()}).volumes) {
-      if (const auto entry = zone.guests.volumes.find(id);
-          id != volume.spec().id() && entry != zone.guests.volumes.end()) {
-        neighbors.emplace(get_cost(entry->second.metrics), id);
-      }
-    }
-  }
-  std::vector<std::string> descriptions;
-  for (const auto& [cost, id] : neighbors | std::views::take(kNamedNeighborCount)) {
-    const proto::VolumeSpec& spec = zone.get_volume(id).record.volume().spec();
-    descriptions.push_back(fmt::format("volume {} of tenant {} ({})", spec.name(), spec.tenant(),
-                                       format_load(zone.guests.get_volume_load(id).describe())));
-  }
-  return {.kind = "share",
-          .severity = Severity::kNotice,
-          .reason = fmt::format(
-              "its requests wait {:.0f}% of the time for its share of disks and links, behind {}",
-              100 * std::min(io.share_wait_seconds_per_second(), 1.0),
-              neighbors.empty() ? "volumes of other servers, which may use the same ones"
-                                : fmt::format("{}", fmt::join(descriptions, ", ")))};
 }
 
 // Names the limit that the volume comes closer to.
@@ -461,10 +428,6 @@ std::vector<Problem> explain_guest_io(const ZoneView& zone, const VolumeState& v
   const admin::IoStatistics io = zone.guests.get_volume_load(volume.id).describe();
   if (io.throttled_seconds_per_second() >= kMinThrottledFraction) {
     problems.push_back(describe_throttling(record.spec(), io));
-    return problems;
-  }
-  if (io.share_wait_seconds_per_second() >= kMinThrottledFraction) {
-    problems.push_back(describe_share_wait(zone, record, io));
     return problems;
   }
   for (std::optional<Problem> problem :

@@ -83,18 +83,6 @@ TEST_F(GuestProblemsTest, ThrottledVolumeDoesNotSetTheLatencyOfItsServers) {
   EXPECT_THAT(explain_guest_io(zone_, zone_.get_volume(1)), has_kind("limit"));
 }
 
-TEST_F(GuestProblemsTest, WaitForAShareNamesTheBusiestNeighborFirst) {
-  proto::VolumeActivity waiting = make_activity(1, 100, 50ms);
-  waiting.set_share_wait_ns(waiting.period_ns() / 2);
-  send_report(waiting);
-  send_report(make_activity(2, 10, 1ms));
-  send_report(make_activity(3, 700, 1ms));
-  EXPECT_LT(zone_.guests.zone.describe().write_p99_seconds(), 0.002);
-  const std::vector<Problem> causes = explain_guest_io(zone_, zone_.get_volume(1));
-  ASSERT_THAT(causes, has_kind("share"));
-  EXPECT_THAT(causes[0].reason, testing::ContainsRegex("wait 50% .*700 IOPS.*10 IOPS"));
-}
-
 TEST_F(GuestProblemsTest, NamesTheMemberThatHasNoFastChain) {
   send_report(make_activity(1, 100, 8ms));
   send_report(make_activity(2, 100, 1ms));

@@ -55,6 +55,7 @@ Together with the faster verdict on a mass fault, the three cases give 4,800, 1.
 
 ## What remains
 
+- All of these figures are simulated, with one seed. The two designs were not compared on real machines.
 - With busy processors the untouched p99 is still 3 to 4 times its baseline in the first 5 s. The survivors then also run
   the chain changes, and carry the whole load on 70% of the servers. How much of that is the backlog was not separated.
 - With `--slowdown 4` or links of 35 MB/s, the survivors cannot carry the load at all, and no variant drains.

@@ -1,5 +1,7 @@
 # Pacing rejoins and resumed volumes
 
+The pacer of resumed volumes has since been replaced ([backlog-drain.md](backlog-drain.md)).
+
 ## Problem
 
 Untouched volumes must keep their latency. With 900 servers on one machine their p99 was 4 to 16 times the

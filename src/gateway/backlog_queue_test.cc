@@ -54,6 +54,15 @@ TEST_F(BacklogQueueTest, KeepsAQuarterOfTheUsualRateWhateverTheLatency) {
   EXPECT_NEAR(sent_count_, 500, 100);
 }
 
+TEST_F(BacklogQueueTest, LongStallOfAllVolumesKeepsTheUsualRate) {
+  world_.run_for(1min);
+  send_backlog([](int /*depth*/) { return 10ms; });
+  world_.run_for(1s);
+  sent_count_ = 0;
+  world_.run_for(1s);
+  EXPECT_NEAR(sent_count_, 500, 100);
+}
+
 TEST_F(BacklogQueueTest, UnansweredMessagesLoseTheirCharge) {
   send_backlog([](int depth) -> Duration { return depth <= 4 ? 1h : 1ms; });
   world_.run_for(20ms);

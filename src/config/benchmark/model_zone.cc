@@ -42,40 +42,51 @@ ModelZone::ModelZone(EventLoop& loop, std::uint32_t server_count)
       tick_task_(loop, kTickInterval, [this] { handle_tick(); }) {}
 
 void ModelZone::subscribe_gateways(std::uint64_t volume_count) {
+  volume_count_ = volume_count;
   std::vector<proto::GatewayRequest> requests(kGatewayCount);
   for (VolumeId volume = 1; volume <= volume_count; ++volume) {
     requests[volume % kGatewayCount].add_subscriptions()->set_volume_id(volume);
   }
   for (std::uint32_t gateway = 0; gateway < kGatewayCount; ++gateway) {
-    deliver_request(gateway, std::move(requests[gateway]));
+    // Together they would overflow the leader's queue.
+    loop_.start_timer(gateway * get_subscription_duration(volume_count) / kGatewayCount,
+                      [this, gateway, request = std::move(requests[gateway])] {
+                        deliver_request(gateway, request);
+                      });
   }
 }
 
-void ModelZone::cut_off_servers(std::uint32_t server_count, double request_rate,
-                                ResultCallback callback) {
-  cut_off_count_ = server_count;
-  const TimePoint now = loop_.get_time();
+void ModelZone::plan_cut(std::uint32_t server_count, double request_rate) {
+  CATENA_CHECK(volumes_.size() == volume_count_, "the gateways know volume_count={}, expected {}",
+               volumes_.size(), volume_count_);
+  planned_cut_off_count_ = server_count;
   double total_weight = 0;
   for (std::size_t rank = 1; rank <= volumes_.size(); ++rank) {
     total_weight += std::pow(rank, -kZipfExponent);
   }
-  result_callback_ = std::move(callback);
-  cut_time_ = now;
   for (const auto& [id, volume] : volumes_) {
-    const auto lost_count = std::ranges::count_if(
-        volume.members(), [&](const proto::Member& member) { return is_cut_off(member.server()); });
+    const auto lost_count =
+        std::ranges::count_if(volume.members(), [&](const proto::Member& member) {
+          return get_number(NodeId{member.server()}) < server_count;
+        });
     std::minstd_rand random(hash_volume_id(id));
     const double rate = request_rate * std::pow(id, -kZipfExponent) / total_weight;
     const Duration delay =
         rate == 0 ? 0s : from_seconds(std::exponential_distribution(rate)(random));
     if (lost_count != 0 && delay < kArrivalWindow) {
-      arrivals_.emplace_back(now + delay, id);
+      arrivals_.emplace_back(delay, id);
       uncommitted_count_ += lost_count < volume.members_size() ? 1 : 0;
     }
   }
   std::ranges::sort(arrivals_, std::greater());
   CATENA_CHECK(uncommitted_count_ != 0, "a cut of server_count={} stalls no volume that can resume",
                server_count);
+}
+
+void ModelZone::start_cut(ResultCallback callback) {
+  cut_off_count_ = planned_cut_off_count_;
+  cut_time_ = loop_.get_time();
+  result_callback_ = std::move(callback);
 }
 
 void ModelZone::send(NodeId peer, Lane /*lane*/, MessageType type, ByteSpan header,
@@ -108,8 +119,11 @@ void ModelZone::handle_server_message(std::uint32_t number, MessageType type, co
 }
 
 void ModelZone::start_stalls() {
-  for (; !arrivals_.empty() && arrivals_.back().first <= loop_.get_time(); arrivals_.pop_back()) {
-    const auto [time, id] = arrivals_.back();
+  for (; cut_off_count_ != 0 && !arrivals_.empty() &&
+         cut_time_ + arrivals_.back().first <= loop_.get_time();
+       arrivals_.pop_back()) {
+    const VolumeId id = arrivals_.back().second;
+    const TimePoint time = cut_time_ + arrivals_.back().first;
     stalled_volumes_[id % kGatewayCount][id] = {volumes_.at(id).epoch(), time};
     unreported_stalls_.emplace_back(time, id);
     unrequested_stalls_.push_back(id);

@@ -26,10 +26,14 @@ class ModelZone final : public Transport {
 
   ModelZone(EventLoop& loop, std::uint32_t server_count);
 
+  static Duration get_subscription_duration(std::uint64_t volume_count) {
+    return volume_count * Duration(25us);
+  }
   void subscribe_gateways(std::uint64_t volume_count);
-  // Silences the first `server_count` servers. Each of their volumes stalls with its first request
-  // within kArrivalWindow. With a `request_rate` of 0 for the zone, all stall at once.
-  void cut_off_servers(std::uint32_t server_count, double request_rate, ResultCallback callback);
+  // The cut silences the first `server_count` servers. Each of their volumes stalls with its first
+  // request within kArrivalWindow. With a `request_rate` of 0 for the zone, all stall at once.
+  void plan_cut(std::uint32_t server_count, double request_rate);
+  void start_cut(ResultCallback callback);
 
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   void set_address(NodeId /*peer*/, std::string_view /*address*/) override {}
@@ -82,7 +86,9 @@ class ModelZone final : public Transport {
   std::vector<Server> servers_;
   absl::flat_hash_map<VolumeId, proto::Volume> volumes_;
   std::vector<absl::flat_hash_map<VolumeId, Stall>> stalled_volumes_;  // By gateway.
-  std::vector<std::pair<TimePoint, VolumeId>> arrivals_;               // The latest first.
+  std::vector<std::pair<Duration, VolumeId>> arrivals_;                // The latest first.
+  std::uint64_t volume_count_ = 0;
+  std::uint32_t planned_cut_off_count_ = 0;
   std::uint32_t cut_off_count_ = 0;
   TimePoint cut_time_;
   std::deque<std::pair<TimePoint, VolumeId>> unreported_stalls_;  // The oldest first.

@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kCommitDuration = 30ms;
 constexpr std::uint64_t kMaxCreateCount = 20'000;
 constexpr Duration kSettleDuration = 3s;
+constexpr double kMaxSettledShare = 0.5;  // Of the leader's thread.
 constexpr Duration kElectionDuration = 800ms;
 
 class ModelStore final : public MetadataStore {
@@ -88,9 +89,13 @@ std::string describe_durations(std::vector<Duration> durations) {
                      get_percentile(99), get_percentile(100));
 }
 
-void wait_until_settled(UringLoop& loop) {
-  loop.start_timer(kSettleDuration, [&loop] { loop.stop(); });
-  loop.run();
+void wait_until_settled(UringLoop& loop, Duration work_duration = 0ns) {
+  for (double busy_share = 1; busy_share > kMaxSettledShare; work_duration = 0ns) {
+    const double start_cpu_seconds = get_thread_cpu_seconds();
+    loop.start_timer(work_duration + kSettleDuration, [&loop] { loop.stop(); });
+    loop.run();
+    busy_share = (get_thread_cpu_seconds() - start_cpu_seconds) / to_seconds(kSettleDuration);
+  }
 }
 
 void execute_request(UringLoop& loop, ConfigService& service, const admin::Request& request) {
@@ -131,7 +136,10 @@ void run_benchmark(const Options& options) {
   for (std::uint64_t index = 0; index < options.volume_count; index += kMaxCreateCount) {
     create_volumes(*loop, service, index, std::min(kMaxCreateCount, options.volume_count - index));
   }
+  wait_until_settled(*loop);
   zone_loop->post([&] { zone->subscribe_gateways(options.volume_count); });
+  wait_until_settled(*loop, ModelZone::get_subscription_duration(options.volume_count));
+  zone_loop->post([&] { zone->plan_cut(options.cut_off_count, options.request_rate); });
   wait_until_settled(*loop);
 
   if (options.replaces_leader) {
@@ -144,11 +152,10 @@ void run_benchmark(const Options& options) {
   ModelZone::Result result;
   const double start_cpu_seconds = get_thread_cpu_seconds();
   zone_loop->post([&] {
-    zone->cut_off_servers(options.cut_off_count, options.request_rate,
-                          [&](ModelZone::Result value) {
-                            result = std::move(value);
-                            loop->stop();
-                          });
+    zone->start_cut([&](ModelZone::Result value) {
+      result = std::move(value);
+      loop->stop();
+    });
   });
   loop->run();
   fmt::print("{} volumes resumed: {}\n", result.stalls.size(), describe_durations(result.stalls));

@@ -44,6 +44,11 @@ void ExclusionController::start() {
 void ExclusionController::stop() {
   is_started_ = false;
   timer_.cancel();
+  outage_.reset();
+  closing_time_ = kDistantPast;
+  for (const NodeId server : std::exchange(unpublished_servers_, {})) {
+    chains_.publish_server(chains_.get_server(server));
+  }
 }
 
 void ExclusionController::handle_outage(std::span<const NodeId> servers, bool is_confirmed) {
@@ -51,17 +56,18 @@ void ExclusionController::handle_outage(std::span<const NodeId> servers, bool is
   for (const NodeId server : servers) {
     replica_count += chains_.get_inventory(server).volumes.size();
   }
-  if (replica_count >= chains_.options.min_excluded_replica_count && exclusion_.epoch == 0) {
+  if (is_started_ && exclusion_.epoch == 0 &&
+      replica_count >= chains_.options.min_excluded_replica_count) {
     outage_ = {{servers.begin(), servers.end()},
                is_confirmed,
-               chains_.get_time() + (2 * chains_.get_failure_timeout())};
+               chains_.get_time() + chains_.get_failure_timeout()};
     try_open_exclusion();
     schedule_step(kStepInterval);
   }
 }
 
 bool ExclusionController::handle_server_change(const ServerState& server) {
-  if (chains_.get_time() >= closing_time_ || is_commandable(server)) {
+  if ((!outage_ && chains_.get_time() >= closing_time_) || is_commandable(server)) {
     return false;
   }
   if (exclusion_.participants.contains(server.id)) {
@@ -116,7 +122,8 @@ void ExclusionController::handle_report(const ServerState& server,
 }
 
 void ExclusionController::schedule_step(Duration delay) {
-  if (is_started_ && !timer_.is_running() && (outage_ || exclusion_.epoch != 0)) {
+  if (is_started_ && !timer_.is_running() &&
+      (outage_ || exclusion_.epoch != 0 || !postponed_servers_.empty())) {
     timer_.start(delay, [this] { run_step(); });
   }
 }
@@ -124,7 +131,7 @@ void ExclusionController::schedule_step(Duration delay) {
 void ExclusionController::run_step() {
   try_open_exclusion();
   if (is_scheduler_outdated()) {
-    const bool is_announced = closing_time_ != kNever;
+    const bool is_announced = !outage_ && closing_time_ != kNever;
     if (is_announced) {
       publish_servers();
     }
@@ -133,7 +140,9 @@ void ExclusionController::run_step() {
   }
   adopt_decisions();
   const TimePoint now = chains_.get_time();
-  if (exclusion_.epoch != 0 && now >= closing_time_) {
+  if (exclusion_.epoch == 0 && !outage_) {
+    evaluate_postponed_volumes();
+  } else if (exclusion_.epoch != 0 && now >= closing_time_) {
     is_closing_ = is_closing_ || !is_closure_postponed();
     commit_closures();
     if (is_closing_) {
@@ -170,6 +179,16 @@ void ExclusionController::request_urgent_reports() {
   }
 }
 
+void ExclusionController::evaluate_postponed_volumes() {
+  for (std::size_t count = 0; count < kMaxReplicaCount && !postponed_servers_.empty();
+       postponed_servers_.pop_back()) {
+    for (const VolumeId id : chains_.get_inventory(postponed_servers_.back()).volumes) {
+      chains_.queue.push(chains_.get_volume(id));
+      ++count;
+    }
+  }
+}
+
 void ExclusionController::advance_closure() {
   bool is_report_expected = false;
   for (const proto::ExclusionRecord::Participant& entry : record_.participants()) {
@@ -178,40 +197,36 @@ void ExclusionController::advance_closure() {
   if (is_report_expected || is_committing_ || !exclusion_.decided_volumes.empty()) {
     return;
   }
-  for (std::size_t count = 0; count < kMaxReplicaCount && !postponed_servers_.empty();
-       postponed_servers_.pop_back()) {
-    for (const VolumeId id : chains_.get_inventory(postponed_servers_.back()).volumes) {
-      chains_.queue.push(chains_.get_volume(id));
-      ++count;
-    }
-  }
+  evaluate_postponed_volumes();
   if (postponed_servers_.empty() && !has_open_successor()) {
     erase_exclusion();
   }
 }
 
-// An unknown server would be omitted although it works. Without its stamp, a participant that
-// restarts could not vouch for its disk.
-bool ExclusionController::can_open_exclusion() const {
+// Without its stamp, a participant that restarts could not vouch for its disk.
+bool ExclusionController::is_zone_ready() const {
   absl::flat_hash_set<NodeId> stamped_servers;
   for (const auto& entry : chains_.catalog.committed.get_stamps().entries()) {
     stamped_servers.insert(NodeId{entry.server()});
   }
   const auto is_ready = [&](const ServerState& server) {
-    return !is_unknown(server) && (!is_commandable(server) || stamped_servers.contains(server.id));
+    return !is_commandable(server) || stamped_servers.contains(server.id);
   };
-  return is_started_ && chains_.catalog.is_format_3_enabled() &&
-         !chains_.catalog.is_commit_stalled() && !chains_.needs_new_term &&
+  return chains_.catalog.is_format_3_enabled() && !chains_.catalog.is_commit_stalled() &&
+         !chains_.needs_new_term &&
          std::ranges::all_of(chains_.health.get_servers() | std::views::values, is_ready);
 }
 
+// An unknown server would be omitted although it works, so the exclusion waits for its
+// registration.
 void ExclusionController::try_open_exclusion() {
   const auto has_returned = [&](NodeId id) { return is_commandable(chains_.get_server(id)); };
-  if (outage_ && (chains_.get_time() > outage_->deadline ||
+  if (outage_ && (chains_.get_time() > outage_->deadline || !is_zone_ready() ||
                   std::ranges::all_of(outage_->servers, has_returned))) {
     outage_.reset();
   }
-  if (!outage_ || !can_open_exclusion()) {
+  if (!outage_ ||
+      std::ranges::any_of(chains_.health.get_servers() | std::views::values, is_unknown)) {
     return;
   }
   const bool is_confirmed = std::exchange(outage_, std::nullopt)->is_confirmed;

@@ -37,7 +37,7 @@ class ExclusionController {
 
   void schedule_step(Duration delay);
   void run_step();
-  [[nodiscard]] bool can_open_exclusion() const;
+  [[nodiscard]] bool is_zone_ready() const;
   void try_open_exclusion();
   void load_record();
   void publish_servers();
@@ -48,6 +48,7 @@ class ExclusionController {
   // Returns whether `server` is reachable and has yet to report.
   bool request_report(NodeId server);
   void request_urgent_reports();
+  void evaluate_postponed_volumes();
   void advance_closure();
   void commit_closures();
   void evaluate_waiting_volumes();

@@ -22,7 +22,7 @@ class NvmeExportTest : public ScenarioTest {
 
   void start_with_empty_volume(const ClusterOptions& options = {}) {
     cluster_.emplace(world_, options);
-    cluster_->set_gateway_observer([this](const Node& node, bool /*is_running*/) {
+    cluster_->add_gateway_observer([this](const Node& node, bool /*is_running*/) {
       for (Host& host : hosts_) {
         if (host.gateway == node.id) {
           host.attachment.reset();

@@ -19,7 +19,8 @@ Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volu
 std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target);
 
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
-                                             admin::CreateVolumeRequest request);
+                                             admin::CreateVolumeRequest request,
+                                             const std::optional<proto::VolumeParent>& parent = {});
 Result<AdminOperation> start_volume_deletion(const AdminContext& context,
                                              admin::DeleteVolumeRequest request);
 Result<AdminOperation> start_volume_update(const AdminContext& context,

@@ -59,6 +59,14 @@ constexpr auto kRules = std::to_array<Rule>({
     {Request::kDeleteVolume, Effect::kChange, true, "name force count", "name"},
     {Request::kAttachVolume, Effect::kChange, true, "name gateway volume_id", "name"},
     {Request::kHandOverVolume, Effect::kChange, true, "name gateway volume_id", "name"},
+    {Request::kListSnapshots, Effect::kQuery, true, "name", "name"},
+    {Request::kCreateSnapshot, Effect::kChange, true, "name snapshot request_id", "name"},
+    {Request::kDeleteSnapshot, Effect::kChange, true, "name snapshot snapshot_id", "name"},
+    {Request::kRevertSnapshot, Effect::kChange, true, "name snapshot snapshot_id force", "name"},
+    {Request::kCloneVolume, Effect::kChange, true,
+     "name snapshot snapshot_id new_name count tenant size_bytes read_only request_id", "name",
+     "new_name"},
+    {Request::kFlattenVolume, Effect::kChange, true, "name", "name"},
     {Request::kAddCredential, Effect::kChange, true, "tenant identity pre_shared_key", "",
      "identity"},
     {Request::kRevokeCredential, Effect::kChange, true, "identity force"},
@@ -69,7 +77,7 @@ constexpr auto kRules = std::to_array<Rule>({
 constexpr auto kVisibleFields = std::to_array<std::pair<std::string_view, std::string_view>>({
     {"Response",
      "empty created deleted volume volume_list write_position handover tenant tenant_list "
-     "credential_list usage_list top_list"},
+     "credential_list usage_list top_list snapshot snapshot_list reverted"},
     {"Empty", ""},
     {"CreateVolumeResponse", "created_count warning"},
     {"DeleteVolumeResponse", "deleted_count"},
@@ -77,7 +85,10 @@ constexpr auto kVisibleFields = std::to_array<std::pair<std::string_view, std::s
     {"VolumeInfo",
      "name id tenant size_bytes pending_size_bytes used_bytes epoch lost_ranges health copy_count "
      "read_only iops_limit bandwidth_limit burst_seconds data_loss attached_gateways owner "
-     "deletion_protection labels warning io_problem"},
+     "deletion_protection labels warning io_problem flattening snapshot_count snapshot_bytes"},
+    {"SnapshotList", "snapshots"},
+    {"SnapshotInfo", "*"},
+    {"RevertSnapshotResponse", "*"},
     {"ByteRange", "*"},
     {"OwnerInfo", "*"},
     {"WritePosition", "*"},

@@ -38,6 +38,14 @@ class ChainController {
   // Passes on the bandwidth of the grants that have ended.
   void schedule_reassignment() { recovery_.schedule_reassignment(); }
 
+  // See RecoveryScheduler for both.
+  std::optional<IdleBandwidth> reserve_idle_bandwidth(std::span<const NodeId> servers) {
+    return chains_.scheduler.reserve_idle_bandwidth(servers, chains_.get_time());
+  }
+  void release_idle_bandwidth(const IdleBandwidth& bandwidth) {
+    chains_.scheduler.release_idle_bandwidth(bandwidth, chains_.get_time());
+  }
+
   // From the catalog. See Catalog::Listener.
 
   void handle_volume_change(VolumeId id, bool is_written);
@@ -58,7 +66,12 @@ class ChainController {
 
   // From storage servers.
 
-  void handle_latency_sample(Duration latency) { chains_.scheduler.add_latency_sample(latency); }
+  void handle_latency_sample(NodeId server, Duration latency) {
+    chains_.scheduler.add_latency_sample(server, latency);
+  }
+  void set_load_source(VolumeLoadSource source) {
+    chains_.scheduler.set_load_source(std::move(source));
+  }
   // `server` has the heartbeat that reported `stalls`.
   void handle_heartbeat(const ServerState& server, const StalledVolumes& stalls);
   // Replaces the server's replicas with those of `registration`.

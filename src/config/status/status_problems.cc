@@ -14,6 +14,7 @@
 #include "config/status/guest_problems.h"
 #include "config/status/leader_survey.h"
 #include "config/status/server_problems.h"
+#include "config/status/snapshot_problems.h"
 
 namespace catena::config {
 namespace {
@@ -193,6 +194,9 @@ void add_volume_problems(const ZoneView& zone, Problems& problems) {
     problems.push_back(make_problem("space", Severity::kWarning, {advice.reason, advice.command},
                                     advice.volume_id));
   }
+  if (std::optional<Problem> problem = find_snapshot_space_problem(zone)) {
+    problems.push_back(std::move(*problem));
+  }
   for (const BlockedVolume& blocked : zone.scheduler.list_blocked_volumes(kMaxProblemsPerKind)) {
     problems.push_back(make_problem(
         "space", Severity::kWarning,
@@ -253,6 +257,20 @@ Problem explain_copies(const ZoneView& zone, const VolumeState& volume) {
     problem.reason = missing.description + "; " + problem.reason;
   }
   return problem;
+}
+
+void add_flattening_problem(const ZoneView& zone, Problems& problems) {
+  Problem problem{.kind = "flattening_waits", .severity = Severity::kNotice};
+  for (const auto& [id, wait] : zone.catalog.get_snapshots().get_flattening_volumes()) {
+    if (!wait.empty() && (problem.reason.empty() || problem.reason == wait)) {
+      problem.reason = wait;
+      problem.volumes.push_back(id);
+    }
+  }
+  if (!problem.volumes.empty()) {
+    problem.reason = "flattening waits: " + problem.reason;
+    problems.push_back(std::move(problem));
+  }
 }
 
 }  // namespace
@@ -321,6 +339,7 @@ void add_problems(const ZoneView& zone, admin::ClusterStatus& status) {
   std::ranges::move(list_server_problems(zone), std::back_inserter(problems));
   add_volume_problems(zone, problems);
   add_format_problems(zone, problems);
+  add_flattening_problem(zone, problems);
   for (const Problem& problem : problems) {
     *status.add_problems() = describe_problem(zone, problem);
   }

@@ -171,7 +171,7 @@ MISTAKES: dict[str, AnyBounds] = {
     "NOTICE_PRECEDES_COMMIT": ExclusionBounds(),
     "READMISSION_ENDS_EXCLUSION": ExclusionBounds(),
     "OUTDATED_EPOCH_IS_ENDED": LATE_EXCLUSION_BOUNDS,
-    "RESTARTED_SURVIVOR_RUNS": EXCLUDED_OLD_DISK_BOUNDS,
+    "RESTARTED_SURVIVOR_RUNS": ExclusionBounds(max_epoch=2, max_restarts=1, has_old_disk=1),
     "RUNNING_PROPOSAL_IS_IGNORED": LATE_EXCLUSION_BOUNDS,
     "OMITTED_MEMBER_IS_WITNESS": ExclusionBounds(server_count=4),
     "ACTIVATION_PRECEDES_RECORDING": ExclusionBounds(),

@@ -251,6 +251,29 @@ TEST_F(ExclusionTest, MemberThatOnlyTheLeaderCannotHearStays) {
   EXPECT_EQ(get_chain(), chain_);
 }
 
+// The parameter says whether the gateway that has read can confirm the revocation.
+class ExcludedReaderTest : public ExclusionTest, public WithParamInterface<bool> {};
+
+TEST_P(ExcludedReaderTest, SuccessorWaitsForTheLeaseOrItsRevocation) {
+  start_cluster({.lease_duration = 5s, .min_excluded_replica_count = 1});
+  fill_volume(kVolumeBlocks, {kFirstGateway, kSecondGateway});
+  chain_ = get_chain();
+  world_.run_for(6s);
+  get_guest(1).read(kFirstBlock);
+  workload_->wait_until_idle("a read at the tail");
+  cut_off(0b100);
+  if (!GetParam()) {
+    cluster_->get_network().isolate(kSecondGateway);
+  }
+  get_guest().write(kFirstBlock);
+  wait_for_notice();
+  world_.run_for(800ms);
+  EXPECT_EQ(get_guest().is_idle(), GetParam());
+  workload_->wait_until_idle("a write after the lease", 6s);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachGateway, ExcludedReaderTest, ::testing::Bool());
+
 TEST_F(ExclusionTest, ClosedFormatGateLeavesTheChangeToTheLeader) {
   start_chain(Format::k2);
   cut_off(kHead);

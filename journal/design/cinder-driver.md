@@ -39,3 +39,17 @@ Installing Debian's packages would start services, so the test unpacks them into
 in-memory message transport. The test takes 29 s once the packages are there.
 
 Ending the attachment of an instance asks Nova unless the request has a service role. The `noauth` middleware cannot give one. The test uses Cinder's Keystone context without the token check, and sends the role as a header.
+
+## Tempest
+
+Tempest 33's `tempest.api.volume` ran once, with Keystone 22 on SQLite, against four local servers. Snapshots and clones were on; Nova, Glance, backups, multi-backend and volume management were off.
+
+| Result | Count |
+|---|---|
+| Passed, among them 38 in the modules for snapshots and clones | 179 |
+| Failed: list filters | 7 |
+| Error: `test_volume_extend` creates its volume from an image | 1 |
+| Skipped tests or classes | 23 |
+
+The 7 were a fault of the setup: the unpacked Cinder lacked `resource_filters.json`, and so ignored filters. With Debian's file, both of their modules passed. The driver logged no error.
+Two earlier attempts were stopped because they were too slow, without a failure. Keystone needs its memory cache and SQLite's write-ahead log.

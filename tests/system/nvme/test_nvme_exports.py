@@ -86,6 +86,7 @@ def test_commands_and_api_manage_exports_and_refuse_bad_input(cluster):
             raw_nvme.INVALID_CONNECT_PARAMETER)
     controller = Controller(export)
     controller.write(make_block("a"))
+    wait_for_owner(cluster, "NVMe export 1")
     assert "NVMe export 1" in cluster.run_failing("volume", "delete", "v")
 
     cluster.run("nvme", "delete", "v", "host1")

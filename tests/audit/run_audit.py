@@ -13,11 +13,13 @@ from typing import Any, Iterator
 
 import attachment_scenarios
 import checker
+import exclusion_scenarios
 import loss_scenarios
 import metadata_scenarios
 import move_scenarios
 import pacing_scenarios
 import scenarios
+import snapshot_scenarios
 import space_scenarios
 import staleness_scenarios
 import tenant_scenarios
@@ -86,6 +88,10 @@ SCENARIO_WEIGHTS = {
     tenant_scenarios.grow_thin_volume: 1,
     tenant_scenarios.stop_reading_replies: 1,
     tenant_scenarios.interrupt_imports: 1,
+    snapshot_scenarios.use_snapshots_during_faults: 2,
+    snapshot_scenarios.use_snapshots_during_replacements: 1,
+    snapshot_scenarios.use_snapshots_during_exclusion: 0,
+    exclusion_scenarios.cut_off_servers: 0,
     scenarios.measure_untouched_latency: 0,
     scenarios.roll_back_cluster: 0,
 }
@@ -134,6 +140,9 @@ def record_run(options: argparse.Namespace, record_directory: Path) -> None:
                          *(f"--set={setting}" for setting in SETTINGS + options.set))
     cluster.run_command("volume", "create", "v", "--size", options.volume_size,
                         "--count", options.volumes)
+    if options.idle_volumes:
+        cluster.run_command("volume", "create", "unused", "--size", "1M",
+                            "--count", options.idle_volumes)
     volumes = [f"v{index}" for index in range(options.volumes)]
     uris = [f"--uri={uri}" for uri in cluster.list_uris()]
     recorder = start_script("recorder.py", record_directory, *volumes, *uris,
@@ -183,6 +192,7 @@ def parse_options() -> argparse.Namespace:
                         help="at least 6; at most 15 for drain_slow_servers")
     parser.add_argument("--capacity", default="128M", help="of each server")
     parser.add_argument("--volumes", type=int, default=16, help="with recorded clients")
+    parser.add_argument("--idle-volumes", type=int, default=0, help="without clients")
     parser.add_argument("--volume-size", default="4M", help="at least 1M")
     parser.add_argument("--rate", type=float, default=1500, help="requests per second")
     parser.add_argument("--outage-seconds", type=float, default=8, help="of long config outages")

@@ -29,6 +29,7 @@ class ReconnectingClient:
     def __init__(self, uri: str) -> None:
         self.uri = uri
         self.handle: Any = None
+        self.has_lost_connection = False
 
     def send_request(self, call_library: Callable[[Any], Any]) -> Any:
         deadline = time.monotonic() + HEAL_TIMEOUT_SECONDS
@@ -41,7 +42,7 @@ class ReconnectingClient:
                             and error.errnum != errno.ESHUTDOWN)
                 if is_reply or time.monotonic() > deadline:
                     raise AuditError(f"{self.uri}: {error}") from error
-                self.handle = None
+                self.handle, self.has_lost_connection = None, True
                 time.sleep(RECONNECT_DELAY_SECONDS)
 
     def read_sectors(self, sectors: range = range(SECTOR_COUNT)) -> Content:
@@ -67,9 +68,11 @@ class ReconnectingClient:
             self.send_request(lambda handle: handle.trim(length, offset))
 
     def close(self) -> None:
-        with contextlib.suppress(nbd.Error):
+        try:
             if self.handle:
                 self.handle.shutdown()
+        except nbd.Error:
+            self.has_lost_connection = True
         self.handle = None
 
 

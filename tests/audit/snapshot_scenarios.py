@@ -116,11 +116,20 @@ class VolumeFamily:
             self.run_command("snapshot", "delete", name, repetition_error="does not exist")
         del volume.snapshots[name]
 
+    def end_client(self, volume: Volume) -> None:
+        """After a lost connection, only a write and NBD_CMD_DISC end this process's client."""
+        while True:
+            with self.run_guest(volume) as guest:
+                pass
+            if not guest.client.has_lost_connection:
+                return
+
     def revert_volume(self, volume: Volume) -> None:
         names = [name for name in volume.snapshots
                  if get_index(name) >= max(volume.cloned_indexes, default=0)]
         if names:
             target = self.random.choice(names)
+            self.end_client(volume)
             self.run_command("snapshot", "revert", target, "--force")
             volume.content = list(volume.snapshots[target])
             volume.snapshots = {name: content for name, content in volume.snapshots.items()
@@ -145,7 +154,9 @@ class VolumeFamily:
 
     def delete_volume(self, volume: Volume) -> None:
         self.close_readers()
-        self.run_command("volume", "delete", volume.name, repetition_error="does not exist")
+        # A reader that has lost its connection stays attached while this process runs.
+        self.run_command("volume", "delete", volume.name, "--force",
+                         repetition_error="does not exist")
         self.volumes.remove(volume)
 
     def delete_relative(self, volume: Volume) -> None:

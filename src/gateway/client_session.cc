@@ -309,7 +309,7 @@ std::string ClientSession::describe_held_client(const OwnershipReply& reply) {
 std::string ClientSession::describe_outdated_client(const OwnershipReply& reply) {
   const std::string writer = reply.has_last_writer()
                                  ? handler_.describe_writer(reply.last_writer()) + " has written"
-                                 : "`catena volume attach` has taken effect";
+                                 : "`catena volume attach` or a revert has taken effect";
   return fmt::format(
       "this client is outdated: {}{}; {}, or if it is the target of a migration, run `catena "
       "volume handover {} {}`",

@@ -28,7 +28,7 @@ there is less to tune but no rule fewer, except the one that kept a large outage
 ## Results
 
 900 servers on one idle machine, 25,000 requests/s, a cut of 270 for 4 s, tmpfs, no TLS. `cbe0311f` and `3d895196` ran alternately. Both are
-without exclusions. The first run of the old version had 3 cores stolen.
+without exclusions, and `chain_changes_per_minute`, which acts only in the heal, was 120 and 240. The first run of the old version had 3 cores stolen.
 
 | | Before | With the verdict |
 |---|---|---|
@@ -105,7 +105,7 @@ confirmed outage is held down for its connections' backoff, so that the outages 
 | Its untouched p99 after a restart of 40% | 2.7x, 3.3x, 3.6x | 4.0x, 6.8x, 10.4x |
 | The same after a cut of 60% | 3.0x, 4.1x, 3.7x | 2.0x, 15x, 12x |
 
-With 900 servers on one machine, 120 gave 16.9 to 18.4 s and 240 gave 15.6 to 16.9 s, both before the lost probes were fixed. The untouched p99 of those seconds was
+With 900 servers on one machine, 120 gave 16.9 to 18.4 s with the old detection, and 240 gave 15.6 to 16.9 s, both before the lost probes were fixed. The untouched p99 of those seconds was
 up to 20 and 27 ms, against 7 ms. A zone with spare capacity already speeds up by itself, and in a saturated one the higher floor buys its heal time with the latency of
 untouched volumes. So the default stays at 75.
 

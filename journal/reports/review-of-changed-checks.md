@@ -214,3 +214,10 @@ The author of the outage verdict, who wrote none of this change, reviewed it.
 | The space oracle counts the blocks of snapshots too | As strict. |
 | `MergeUnderWritesSurvivesPowerLosses` turns the pacing of merges off | As strict: it runs as it did before there was any. |
 | The table accepts a revert to a hidden snapshot | As strict for users, whom the leader refuses. |
+
+## Backlogs
+
+| Change | Verdict of a second model |
+|---|---|
+| `request_window_test.cc` expects turns of four blocks on a credit, instead of whole windows at a rate | As strict for the new design. |
+| `backlog_queue_test.cc` replaces the tests of `BacklogPacer` | It lacked the case of a long stall of all volumes, which was then added. |

@@ -13,6 +13,7 @@
 #include "drill/scenarios.h"
 #include "drill/server_fault_types.h"
 #include "drill/store_audit.h"
+#include "drill/store_memory.h"
 #include "store/geometry.h"
 
 namespace catena::drill {
@@ -98,6 +99,7 @@ Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
 Status run_on_local_cluster(const Scenario& scenario, const DrillOptions& options,
                             LocalCluster& cluster) {
   CATENA_RETURN_IF_ERROR(cluster.start());
+  CATENA_RETURN_IF_ERROR(allocate_store_memory(cluster.get_nodes()));
   for (const LocalNode& node : cluster.get_nodes()) {
     if (const auto pid = node.role != "storage" ? node.find_pid() : std::nullopt) {
       raise_cpu_share(*pid);

@@ -82,3 +82,7 @@ The outage and the heal differ from these by at most 4 points on the machines ou
 
 **Beyond the peak the result is incomplete.** Steps of 8 s at up to 2.2 times the load drifted apart between the clients by a mistake in the
 script. The zone completed at most 630,000 writes in a second, 1.6 times the peak, and no answer was wrong.
+
+## After exclusions, the outage verdict, backlog credit and load relief
+
+The same questions, for changes that had only run on one machine or in the simulator.

@@ -69,11 +69,17 @@ load overwrote. The first guess, that the ratio was too lenient, changed nothing
   It now repeats no such poll, and allows only for the delays since the outage began.
 - **A heal caused three elections** on separate machines ([where-the-time-goes.md](../reports/where-the-time-goes.md)). Returning servers reached a follower first, with
   their stalls, which is the sign for the leader to yield. A server that no replica has answered now withholds that sign for 3 s. The successors then yielded because they
-  were too busy to have read any heartbeat. A leader that is late no longer checks. Neither fix was run on separate machines again.
+  were too busy to have read any heartbeat. A leader that is late no longer checks. The next run there had no election in its heal.
 - **Returned servers became slow 8 s after each heal,** in old and new runs alike: 15 or more of 18 with 60 servers. A peer had answered a probe on a connection that only the observer had
   given up. The probe was never repeated, since "only a closed connection loses a probe", and its lag grew until it passed the highest threshold. With the fix two of the 18 had
   one verdict, just after the heal, and two copies were back after 7.2 s instead of 13.0 s (one run each).
-- **Probes ran at their limit in a slow zone without a fault.** A gateway's rounds now follow its tick, so they fall from 50 to 10 a second as the tolerance rises. The gain was not measured.
+- **Probes ran at their limit in a slow zone without a fault.** A gateway's rounds now follow its tick, so they fall from 50 to 10 a second as the tolerance rises. That gained nothing: gateways still sent 877 probes a second, against 873. So the rounds are not their source. Repeated probes of late or watched peers probably are.
+
+### Open: needless yields at full size
+
+In that next run a fifth of the hosts lost over a core to other tenants. The verdict named 269 servers at once, 1.2 s after the start of a cut that took as long to spread. But without a
+fault about 100 live servers timed out in 4 minutes, and the leader yielded twice. Each yield came 1 to 1.5 s after four or five servers with consecutive ids, so probably of one host, had timed out, most of them lost by their observers too. A follower
+presumably heard one of them in between. The fault is then the server's and not the leader's, so a server that still lags for its observers should not count as a reason to yield. That is not built, and has no test.
 
 ## A slow disk among busy processors
 

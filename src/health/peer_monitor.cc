@@ -208,7 +208,7 @@ void PeerMonitor::send_due_probe(NodeId server, Peer& peer, Duration now) {
     // is repeated. Each attempt to open a connection has a price.
     // A verdict that a caller has waited for is kept current for as long as it is remembered.
     const bool was_watched = peer.watch_end != Duration::min();
-    if ((peer.probe_start || was_watched || peer.next_probe_time) &&
+    if ((!peer.is_closed || was_watched || peer.next_probe_time) &&
         now - peer.send_time >= std::min(silence_timeout_, kEvidenceLifetime)) {
       send_probe(server, peer, now);
     }

@@ -194,7 +194,7 @@ bool MetadataCluster::apply_commit(std::uint64_t term, const MetadataBatch& chan
     return false;
   }
   for (const MetadataChange& change : changes) {
-    if (change.value) {
+    if (change.value && !change.value->empty()) {  // As in src/etcd/store_layout.cc.
       entries_[change.key] = *change.value;
     } else {
       entries_.erase(change.key);

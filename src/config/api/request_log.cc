@@ -72,7 +72,10 @@ AdminOperation RequestLog::start_attempt(const admin::Request& request,
   }
   const bool is_deletion = request.has_delete_volume() || request.has_delete_tenant();
   if (is_deletion && has_target.value_or(false) && !std::exchange(entry.has_found_target, true)) {
-    catalog_.write_request(id + kStartSuffix, proto::RequestRecord());
+    // Nobody reads the code, but the store takes an empty value for an erasure.
+    proto::RequestRecord start_record;
+    start_record.set_error_code(std::to_underlying(ErrorCode::kTimeout));
+    catalog_.write_request(id + kStartSuffix, start_record);
   }
   // What an interrupted attempt has deleted is no error.
   std::optional<admin::Response> deletion_response;

@@ -221,3 +221,23 @@ The author of the outage verdict, who wrote none of this change, reviewed it.
 |---|---|
 | `request_window_test.cc` expects turns of four blocks on a credit, instead of whole windows at a rate | As strict for the new design. |
 | `backlog_queue_test.cc` replaces the tests of `BacklogPacer` | It lacked the case of a long stall of all volumes, which was then added. |
+
+## All changes from `ea31581` to `0acb229c`
+
+The tester, a model that wrote none of them, read the diffs of the existing tests, simulator checks and Spin models. No fault test has
+another limit or duration. The verdicts of the sections above stand; these are the other changes, and the gaps.
+
+| Change | Verdict |
+|---|---|
+| `TwoOldDisksWaitForTheThirdMember` and `LeavingMemberIsTheSourceOfALongerLogIfTheOthersHaveRestarted` expect a rollback, and no longer its absence | As strict for the [new rule](../bugs/three-old-disks-in-the-window.md). One requires that no loss is reported, the other that the rollback keeps the whole log. |
+| Two tests are no longer expected failures | Stricter. |
+| `test_credential_that_the_store_has_forgotten_opens_nothing` allows the problem `credential_refused` | The test causes those refusals, and still waits for an empty list. No other test compares the problems right after a refusal. |
+| `credential revoke --force`, `init --remove` and `qemu-args --libvirt-version` in existing tests | As strict: the options select the earlier behavior. The changelog lists each as a break. |
+| `backlog_pacer_test.cc` is deleted with its class | **Looser in one case.** `BacklogQueue` also keeps the usual rate through a stall of all volumes, but `LongStallOfAllVolumesKeepsTheUsualRate` has no successor. |
+| Two tests of `request_window_test.cc` follow the backlog's credit | As strict. A third keeps the bound of twice the stall. |
+| `slow_server_detector_test.cc` asks `is_suspected`, which includes a failed server | As strict: the fixture's servers send every heartbeat, so none fails. |
+| Random seeds draw snapshots, clones, exclusions and skips, so each seed is another run | No check is removed, and the used space must now be exact. A seed draws exclusions with probability 2/3, so fewer seeds have the leader change the chains of an outage. |
+| The damage phase in seeds with snapshots | **Looser**, as the section on snapshots says. `DamageMonitor` also skips a volume that has a snapshot. Seeds without snapshots keep the whole check. |
+| The mutations `excluded_member_is_witness` and `exclusion_ignores_leases` were added and removed | 3,000 random seeds catch neither. Scripted tests have both cases; the tester did not run the mutations against them. |
+| `chain.pml` lets two old disks hide a write of a skipped member | Only with `HAS_SKIPS`, where it is the documented risk. The earlier configurations assert the same as before. |
+| `make unit-test` runs the simulated tests last and at low priority | As strict: the two selections are complements. |

@@ -66,6 +66,7 @@ The problem, each option with its numbers, and the choice.
 - [node-authentication](design/node-authentication.md): Authentication between nodes
 - [nvme-target](design/nvme-target.md): The NVMe/TCP target
 - [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
+- [outage-verdict](design/outage-verdict.md): One verdict on a mass outage, by polls
 - [ownership-in-the-gateway](design/ownership-in-the-gateway.md): Ownership in the gateway
 - [ownership](design/ownership.md): Exclusive ownership
 - [recovery-grants](design/recovery-grants.md): Bandwidth grants
@@ -73,6 +74,7 @@ The problem, each option with its numbers, and the choice.
 - [recovery-ledger](design/recovery-ledger.md): One ledger for the space that recovery takes
 - [recovery-pacing](design/recovery-pacing.md): Pacing rejoins and resumed volumes
 - [recovery-scheduler](design/recovery-scheduler.md): Structure of the recovery scheduler, placement and the heal deadline
+- [server-skip](design/server-skip.md): Resuming after a power loss without the missing servers
 - [short-change](design/short-change.md): From a verdict to resumed I/O
 - [simulator](design/simulator.md): The deterministic simulator
 - [slow-disk](design/slow-disk.md): A slow disk must not stop the event loop
@@ -80,9 +82,11 @@ The problem, each option with its numbers, and the choice.
 - [slow-servers](design/slow-servers.md): Slow servers, and load that looks like failure
 - [snapshot-catalog](design/snapshot-catalog.md): The config service stores no snapshot table
 - [snapshot-merge-pacing](design/snapshot-merge-pacing.md): Pacing the merge of a deleted snapshot
+- [snapshots-in-the-chain](design/snapshots-in-the-chain.md): Snapshots in the chain
 - [socket-io](design/socket-io.md): Socket I/O
 - [space-credit](design/space-credit.md): Space credit between chain members
 - [space-pressure](design/space-pressure.md): Space pressure
+- [sparse-transfers](design/sparse-transfers.md): Exports and imports in proportion to the data
 - [store-ageing](design/store-ageing.md): Allocation in a full, aged store
 - [store-bulk-scheduling](design/store-bulk-scheduling.md): Small commits beside bulk data
 - [store-design](design/store-design.md): The local store: write once, with a paged map
@@ -140,6 +144,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [chance-delays](bugs/chance-delays.md): Chance delays dropped healthy servers
 - [changing-import-source](bugs/changing-import-source.md): An import accepted a source that changed
 - [close-after-disconnect](bugs/close-after-disconnect.md): Requests before `NBD_CMD_DISC` were dropped
+- [cold-zone](bugs/cold-zone.md): The first seconds of a drill on one machine were slow
 - [commits-during-a-checkpoint](bugs/commits-during-a-checkpoint.md): The log in etcd exceeded its bound after a slow checkpoint
 - [concurrent-exports](bugs/concurrent-exports.md): Two exports to one path both succeeded
 - [confirmation-without-resumption](bugs/confirmation-without-resumption.md): `volume confirm` said that a volume resumes while it still waited
@@ -174,6 +179,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [drained-servers-blocked-restart](bugs/drained-servers-blocked-restart.md): Drained servers that were off kept a restarted zone closed
 - [duplicate-gateway](bugs/duplicate-gateway.md): Two gateways with one id displaced each other
 - [elections-postponed-recovery](bugs/elections-postponed-recovery.md): Elections postponed replacements and the scrub
+- [empty-metadata-records](bugs/empty-metadata-records.md): etcd lost two kinds of record that were empty
 - [empty-name-prefix](bugs/empty-name-prefix.md): `volume delete "" --count 2` deleted the volumes 0 and 1
 - [endless-rejoin](bugs/endless-rejoin.md): A server that reached only the config service kept its volumes at two copies
 - [endless-temporary-members](bugs/endless-temporary-members.md): A volume at the reserve tried one temporary member after another

@@ -233,7 +233,7 @@ another limit or duration. The verdicts of the sections above stand; these are t
 | Two tests are no longer expected failures | Stricter. |
 | `test_credential_that_the_store_has_forgotten_opens_nothing` allows the problem `credential_refused` | The test causes those refusals, and still waits for an empty list. No other test compares the problems right after a refusal. |
 | `credential revoke --force`, `init --remove` and `qemu-args --libvirt-version` in existing tests | As strict: the options select the earlier behavior. The changelog lists each as a break. |
-| `backlog_pacer_test.cc` is deleted with its class | **Looser in one case.** `BacklogQueue` also keeps the usual rate through a stall of all volumes, but `LongStallOfAllVolumesKeepsTheUsualRate` has no successor. |
+| `backlog_pacer_test.cc` is deleted with its class | It was looser in one case, the usual rate after a stall of all volumes. Its author has added that test. |
 | Two tests of `request_window_test.cc` follow the backlog's credit | As strict. A third keeps the bound of twice the stall. |
 | `slow_server_detector_test.cc` asks `is_suspected`, which includes a failed server | As strict: the fixture's servers send every heartbeat, so none fails. |
 | Random seeds draw snapshots, clones, exclusions and skips, so each seed is another run | No check is removed, and the used space must now be exact. A seed draws exclusions with probability 2/3, so fewer seeds have the leader change the chains of an outage. |

@@ -34,7 +34,7 @@ full servers or across a rebuild, and a real power loss. Only the unit tests sho
 
 | Finding | Outcome |
 |---|---|
-| An interrupted `volume delete` failed with "does not exist" after it had deleted the volume. These are the false errors above; the scenarios repeat a failed command, and record its errors | etcd lost empty records, also the history of a deleted tenant's name (`bugs/empty-metadata-records.md`) |
+| An interrupted `volume delete` failed with "does not exist" after it had deleted the volume. These are the false errors above; the scenarios repeat a failed command, and record its errors | [Fixed](../bugs/empty-metadata-records.md): etcd lost empty records, also the history of a deleted tenant's name |
 | A revert outdates a connected client that has not written, and the error blamed `volume attach` | The error and `docs/snapshots.md` now say so |
 
 ## Mistakes in the check

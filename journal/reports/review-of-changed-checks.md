@@ -191,7 +191,7 @@ The author of the outage verdict, who wrote none of this change, reviewed it.
 
 | Change | Verdict |
 |---|---|
-| Two tests of `rollback_test.cc` and one of `test_old_disks.py` expect the advice `server skip` instead of `server remove` | The product's advice has changed. They still compare the whole command, and their assertions on the removal are unchanged. |
+| Two tests of `rollback_test.cc` and one of `test_old_disks.py` expect the advice `server skip` instead of `server remove` | As strict, by a second reader: they still compare the whole command, and the removal is still run and checked. In one of them the advised skip would resume from two copies of the stamps' window without `--accept-loss`, as the removal did. |
 
 ## The drill's steady baseline
 

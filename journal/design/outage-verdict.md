@@ -72,7 +72,9 @@ load overwrote. The first guess, that the ratio was too lenient, changed nothing
   were too busy to have read any heartbeat. A leader that is late no longer checks. The next run there had no election in its heal.
 - **Returned servers became slow 8 s after each heal,** in old and new runs alike: 15 or more of 18 with 60 servers. A peer had answered a probe on a connection that only the observer had
   given up. The probe was never repeated, since "only a closed connection loses a probe", and its lag grew until it passed the highest threshold. With the fix two of the 18 had
-  one verdict, just after the heal, and two copies were back after 7.2 s instead of 13.0 s (one run each).
+  one verdict, just after the heal, and two copies were back after 7.2 s instead of 13.0 s (one run each). That version also repeated the probe on a closed connection, which
+  made gateways ping a dead idle server every second, so it no longer does. What remains is that any message of the peer discards the probe, and that alone was not measured. If the
+  peer sends nothing more, the lag still grows. The next step is to discard such a probe after 1 s.
 - **Probes ran at their limit in a slow zone without a fault.** A gateway's rounds now follow its tick, so they fall from 50 to 10 a second as the tolerance rises. That gained nothing: gateways still sent 877 probes a second, against 873. So the rounds are not their source. Repeated probes of late or watched peers probably are.
 
 ### Open: needless yields at full size

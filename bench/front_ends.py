@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the same workloads on one volume over NBD and over NVMe/TCP, alternately.
 
-See docs/performance.md.
+See docs/nvme.md.
 """
 
 import argparse

@@ -77,3 +77,17 @@ accepts only lines with that flag. That the first failure was this line is infer
 The last check showed that a refusal named no parameter, so the kernel blamed byte 0 of the command. It now names the subsystem NQN.
 
 Nobody had the specification's text here. The layouts were written from memory, and checked against a real kernel, nvme-cli and the receive path of the Linux driver's source.
+
+## Speed
+
+The target is to be at least as fast as NBD. That is not shown yet. One run of `bench/front_ends.py` on tmpfs, on a shared machine at load 37, gave these requests per second and
+microseconds of the gateway's CPU time per request. The rates are mostly noise; the CPU times show no gap that would need work.
+
+| Workload | NBD, Unix socket | NBD, TCP | NVMe/TCP |
+|---|---|---|---|
+| 4 KiB writes, depth 1 | 4,865; 193 | 4,851; 194 | 5,911; 160 |
+| 4 KiB writes, depth 16 | 32,760; 28.9 | 21,923; 32.8 | 7,613; 29.8 |
+| 4 KiB writes, depth 128 | 32,665; 13.1 | 50,007; 14.5 | 65,462; 13.9 |
+| 4 KiB reads, depth 128 | 52,831; 15.5 | 45,582; 15.4 | 44,465; 16.0 |
+| 1 MiB writes, depth 8 | 208; 2,812 | 367; 2,306 | 362; 2,180 |
+| 1 MiB reads, depth 8 | 425; 1,643 | 461; 1,561 | 389; 1,658 |

@@ -1,6 +1,6 @@
 # The leader's work in a mass fault
 
-**Status: measured and designed. None of the speed changes below is built.**
+**Status: superseded by [exclusions](exclusions.md) and the [outage verdict](outage-verdict.md).**
 
 ## Problem
 

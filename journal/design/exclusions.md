@@ -111,7 +111,9 @@ better for untouched volumes: the same changes now share the machine's processor
 | 2,700 servers, 600,000 volumes, 1,200,000 requests/s | not run | 0.71 | 0.25 | 13.2 |
 
 `catena_storm_sim --servers 60 --rate 300`, simulated, one seed: a cut that ends after 0.35, 0.5 and 1.2 s stalls a volume for at most
-0.59, 0.47 and 0.47 s. The simulations of 900 and 1,000 servers at the full load were started, and did not finish.
+0.59, 0.47 and 0.47 s.
+With `--servers 900 --fault 2` at the full load, 38,031 volumes resumed with a p99 of 0.54 s and a longest of 0.59 s, and the untouched
+p99 at the onset was 3.0x. Version 0.2.1 had 3.9 s and 1.8x, with a longer onset period. A run with 1,000 servers and 140,000 volumes did not finish.
 
 On 215 machines with saturated and stolen processors, one run of each showed no clear gain: the stall's p50, p90 and p99 were 1.8, 3.2 and
 6.3 s, against 2.1, 2.7 and 4.5 s before. The cut took 1.2 s to reach every machine, and one exclusion of 269 servers followed.

@@ -66,6 +66,11 @@ class ExclusionTest : public ScenarioTest {
     return result ? Status() : std::unexpected(result.error());
   }
 
+  std::string explain_volume() {
+    const admin::Request request = parse_admin_request("explain_volume { name: 'v1' }");
+    return execute_admin_request(*cluster_, request)->explanation().reason();
+  }
+
   const proto::Volume& get_record() { return cluster_->get_metadata().find_volume(1)->volume(); }
   bool has_exclusion() { return cluster_->get_metadata().get_exclusion().epoch() != 0; }
 
@@ -122,14 +127,15 @@ TEST_P(SurvivorTest, ExcludedMembersAreNoWitnessesWhileTheSuccessorIsOpen) {
   start_chain();
   cut_off(GetParam());
   write_in_successor();
-  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
-    if (std::ranges::count(chain_, server) == 0) {
-      cluster_->stop_node(server, StopMode::kPowerLoss);
+  for (const auto& participant : cluster_->get_metadata().get_exclusion().participants()) {
+    if (survivors_ == std::vector{NodeId{participant.server()}}) {
+      stop_nodes({NodeId{participant.temporary_server()}});
     }
   }
   replace_survivors_with_excluded_members();
   const Epoch epoch = get_record().epoch();
   expect_read_to_wait(20s);
+  EXPECT_TRUE(explain_volume().contains("may have continued")) << explain_volume();
   EXPECT_EQ(get_record().epoch(), epoch);
   expect_healing_without_loss();
 }
@@ -210,10 +216,6 @@ TEST_F(ExclusionTest, GivingUpAnOpenSuccessorNeedsAcceptLoss) {
   write_in_successor();
   replace_survivors_with_excluded_members();
   expect_read_to_wait(10s);
-  const auto explanation =
-      execute_admin_request(*cluster_, parse_admin_request("explain_volume { name: 'v1' }"));
-  EXPECT_TRUE(explanation->explanation().reason().contains("may have continued"))
-      << explanation->DebugString();
   const std::string fields = fmt::format("name: 'v1' server: '{}'", excluded_.front());
   const Status status = execute_request(fmt::format("confirm_witness {{ {} }}", fields));
   ASSERT_FALSE(status);

@@ -50,7 +50,8 @@ def run_guest_load(machine, seed, stop_event):
 def restart_node(cluster, node):
     cluster.stop(node)
     cluster.start(node)
-    assert cluster.wait_for_health(), f"not healthy after the restart of {node}"
+    assert cluster.wait_for_health(), (
+        f"not healthy after the restart of {node}: {cluster.run_process('status')}")
 
 
 def assert_new_volume_works(cluster, name, gateway):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 
 namespace catena {
 namespace {
@@ -67,8 +68,11 @@ void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback,
         ++counts.second;
       }
     }
-    return std::pair(counts,
-                     rollbacks[index - 1].previous_epoch() != rollbacks[index].previous_epoch());
+    const bool has_epoch_between =
+        rollbacks[index - 1].previous_epoch() != rollbacks[index].previous_epoch();
+    // Running clients have seen the epoch before the newest rollback, and would be stopped.
+    return std::tuple(has_epoch_between && index == rollbacks.size() - 1, counts,
+                      has_epoch_between);
   };
   const int index =
       std::ranges::min(std::views::iota(1, rollbacks.size()), {}, count_affected_replicas);

@@ -69,6 +69,16 @@ TEST(RollbackTest, ReplicaStaysDivergentAfterAnyNumberOfLaterRollbacks) {
       is_divergent({.prepared_epoch = 10, .known_epoch = 10, .commit_index = 100}, rollbacks));
 }
 
+TEST(RollbackTest, NewestRollbackStaysExactBesideRetainedReplicas) {
+  Rollbacks rollbacks;
+  google::protobuf::RepeatedPtrField<proto::RetainedReplica> retained;
+  for (std::uint64_t round = 1; round <= 20; ++round) {
+    append_rollback(rollbacks, make_rollback(10 * round, 100 * round), retained);
+    EXPECT_EQ(rollbacks.rbegin()->last_index(), 100 * round);
+    retained.Add()->set_dropped_from_epoch(10 * round);
+  }
+}
+
 TEST(RollbackTest, RepeatedAttemptsOfOneChangeAreMergedFirst) {
   Rollbacks rollbacks;
   append_rollback(rollbacks, make_rollback(10, 100));

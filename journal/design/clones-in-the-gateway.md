@@ -63,8 +63,8 @@ With 64 KiB clusters, scattered 4 KiB changes take 16 times their size, and with
 The overlay names no backing file by default, because `qemu-img check` cannot open one whose backing file is missing. It would then pass for a full image, so
 it has a header extension by which `volume import` refuses it.
 
-## Open: block status of a damaged clone
+## Block status of a damaged clone
 
 A member answers a clone's query for its changes with `kDamaged` if the range has a lost block, because a flattening would otherwise skip a block that may be the
-parent's. `ViewReader::query_allocation` uses the same query and passes the error on, although a data read waits for the repair. One seed of 12,000 showed it.
-Reporting the whole range as allocated in that case should fix it, since that never misreports data. It has no scripted test yet.
+parent's. `ViewReader::query_allocation` uses the same query and passed the error on, although a data read waits for the repair. One seed of 12,000 showed it.
+It now reports the whole range as allocated in that case, which never misreports data.

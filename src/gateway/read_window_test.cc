@@ -55,5 +55,22 @@ TEST_F(ReadWindowTest, ReportsAReadAtOnceIfAMemberFailedJustAfterTheLastRequest)
   EXPECT_THAT(reports[0].unreachable_servers(), ElementsAre(std::to_underlying(kMiddle)));
 }
 
+TEST_F(ReadWindowTest, CloneWithADamagedMapIsReportedAsAllocated) {
+  ASSERT_TRUE(find_volume("disk"));
+  record_.mutable_spec()->mutable_parent()->set_volume_id(kVolume + 1);
+  push_record();
+  const auto clone = gateway_->attach_volume(kVolume, identity_);
+  clone->query_allocation(0, kMiB, 0, record_result());
+  grant_requests();
+  for (int index = 0; index < record_.members_size(); ++index) {
+    const SentRead query = take_read();
+    EXPECT_EQ(query.kind, ReadKind::kChanges);
+    reply_to(query, ReplyStatus::kDamaged);
+  }
+  ASSERT_THAT(get_statuses(), ElementsAre(IoStatus::kOk));
+  EXPECT_THAT(results_.front().allocated, ElementsAre(Interval{0, kMiB}));
+  EXPECT_EQ(results_.front().examined_length, kMiB);
+}
+
 }  // namespace
 }  // namespace catena

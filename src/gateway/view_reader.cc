@@ -194,6 +194,11 @@ void ViewReader::query_allocation(Interval range, std::uint32_t max_range_count,
                                   Completion completion) {
   const auto query_own_blocks = [this, range, max_range_count](IoResult changes,
                                                                Completion finish) {
+    // A damaged map hides which blocks are written. Their reads wait for the repair, or fail.
+    if (changes.status == IoStatus::kDamaged) {
+      finish({.allocated = {range}, .examined_length = range.end - range.begin});
+      return;
+    }
     if (changes.status != IoStatus::kOk) {
       finish(std::move(changes));
       return;

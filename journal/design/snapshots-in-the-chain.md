@@ -42,6 +42,15 @@ Eight mistakes are caught within 150 seeds. Two others passed 1,500 seeds, and a
 | The head reports before the commit | It is harmless: the leader judges by the committed table in the report, and asks again |
 | A read ignores an uncommitted revert | The guests are stopped during most reverts. `ReadWaitsForARevertThatTheTailMayHaveCommitted` covers it |
 
+## Figures
+
+| Measurement | Result |
+|---|---|
+| `catena_storm_sim --servers 60 --capacity 1G --rate 200`, with `--snapshots` 0 and 7 (28,140 snapshots, empty layers); simulated, one run each | Both resume with a p99 of 0.25 to 0.26 s, and heal in 10.0 to 10.3 s |
+| The command, on tmpfs at a load of 50; median of 20 | `snapshot create` 85 ms and `revert` 109 ms, against 56 ms for `volume show` |
+| 4 KiB rates with none and with 100 snapshots | Not established. The only run had a falling load from other work, and was faster with snapshots |
+| Against Ceph; a million snapshots | Not run |
+
 ## Weaknesses
 
 - A retained replica that was backfilled past a deletion, and is then salvaged, keeps a snapshot that the log had deleted, and that may

@@ -16,5 +16,5 @@ The first second or two are about twice as slow in every run. That was not trace
 
 **Wrong guesses.** New connections: none was opened during the load. Checkpoints after the prefill: the servers' CPU time is flat.
 
-**Fix.** The drill touches every page of its stores before it starts. Stores on disks were always written in full when they were created. The
+**Fix.** The drill touches every page of its stores before it starts. Its effect on a fresh machine with 900 servers has not been measured. Stores on disks were always written in full when they were created. The
 [judge](../../docs/drills.md#checks) also gives no pass against a baseline that is not steady.

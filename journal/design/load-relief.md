@@ -42,6 +42,20 @@ process took 44% of every core of another 6 or 7 machines. `recovery.rebalance` 
 A round made about 1,000 moves, of 1.4% of the replicas, which took 40% of the load off the slowed machines. The median did not change. The slow-server detector also dropped servers 46 times in
 the run; its share of the gain was not separated, and it was on in both halves.
 
+### In the full zone
+
+No machine was slowed on purpose here. Each column is 15 s of one run.
+
+| Seconds | 15, off | 30, off | 45, on | 60, on | 75, on | 105, off | 120, off | 150, on | 165, on |
+|---|---|---|---|---|---|---|---|---|---|
+| Write p99, ms | 19,300 | 19,600 | 14,100 | 9,000 | 3,100 | 980 | 590 | 810 | 830 |
+| Write p90, ms | 407 | 390 | 415 | 285 | 193 | 128 | 100 | 66 | 92 |
+| Bare relay p99, ms | 440 | 610 | 589 | 473 | 237 | 309 | 221 | 303 | 151 |
+| Storage machines that lost over a core | 21 | 12 | 11 | 19 | 14 | 11 | 11 | 8 | 7 |
+
+The first 3,500 moves took the p99 from 19 s to under 1 s, and their effect lasted. The hosts also became calmer, so this is one observation, not an alternation. A
+further 1,900 moves gained nothing. In [another run](../reports/where-the-time-goes.md#a-worse-set-of-machines), with 31 slow machines, the p99 stayed at 25 s in spite of the moves.
+
 ## Limits
 
 - **These volumes are small, which flatters the result.** A volume of 33 GiB waits 170 s, and takes as long to copy. Of the full zone's slow machines, at most

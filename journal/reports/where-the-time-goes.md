@@ -41,7 +41,7 @@ One run. No read was wrong and no request failed in 91 million.
 
 | Phase | Half had finished | 90% | The last | Limit, and how it is counted | Why the last were last |
 |---|---|---|---|---|---|
-| Create and prefill, 60 clients | 49 s | 50 s | 56 s | About 30 s: 2.1 GiB from each client, at the 75 MiB/s that a lone client reached | The last two lost the most CPU time to other tenants |
+| Create and prefill, 60 clients | 49 s | 50 s | 56 s | About 30 s: 2.1 GiB from each client, at the 75 MiB/s that a lone client reached | One of the last two lost the most CPU time to other tenants |
 | Resume after the cut: the stalls of 33,120 volumes | 2.1 s | 2.7 s | p99 4.5 s; 91 s | 0.35 s: detection in 250 ms, and four relays of 23 ms | Waiting for the leader, then for slow machines. Three volumes waited for the whole cut |
 | Three copies after the heal, 45 returning machines | 47 s | 47 s | 49 s | 14 s: 33 GiB at the 2.4 GiB/s that the copies reached for 5 s | All waited alike: 15 s for three elections, then for the leader's window of rejoins |
 
@@ -83,6 +83,65 @@ The outage and the heal differ from these by at most 4 points on the machines ou
 **Beyond the peak the result is incomplete.** Steps of 8 s at up to 2.2 times the load drifted apart between the clients by a mistake in the
 script. The zone completed at most 630,000 writes in a second, 1.6 times the peak, and no answer was wrong.
 
-## After exclusions, the outage verdict, backlog credit and load relief
+## Commit `7d69cf0b`: exclusions, the outage verdict, backlog credit and load relief
 
-The same questions, for changes that had only run on one machine or in the simulator.
+The questions were the same, for changes that had only run on one machine or in the simulator, and whether [load relief](../design/load-relief.md) helps at this size.
+One run, on other machines than the first. Before it, the zone ran for 190 s with load relief alternately off and on, which made 5,300 moves. **The cut therefore
+had a relieved placement.** Rebalancing was off during it, as in the first run. No read was wrong and no request failed in 87 million.
+
+| Milliseconds: p50, p90, p99 | Measured | Limit | Ratio of the p99 |
+|---|---|---|---|
+| Bare round trip under the load | 6.6, 31, 175 | | |
+| Write, in the 30 s before the cut | 28, 145, **1,220** | Relay: 19, 74, 395. Replayed: 19, 75, 517 | 3.1x; 2.4x |
+| Write to a volume with a reachable copy, from the cut to the end of the heal (p50, p99) | 22, **1,480** | Relay: 17, 299 | 4.9x |
+| Untouched volumes' p99 in the onset, the outage and the heal | 0.57x, 0.91x and **7.9x** of the baseline | 1.2x is the target | |
+
+| Phase | Half had finished | 90% | The last | Limit, as above | Why the last were last |
+|---|---|---|---|---|---|
+| Create and prefill, 60 clients | 55 s | 57 s | 63 s | About 30 s | Not examined |
+| Resume after the cut: the stalls of 31,631 volumes | 1.6 s | 2.0 s | p99 3.9 s; 7.2 s | 0.35 s | The cut took 1 s to spread, and the exclusion began 1.5 s after its start. It closed 2.7 s later; the leader's thread was up to 95% busy, on a machine that lost 1.5 cores |
+| Three copies after the heal, 45 returning machines | 46 s | 49 s | 50 s | 14 s | All waited alike, for the rate of rejoins. There was no election |
+
+| Share of a machine's four cores, before the cut | Storage | Client |
+|---|---|---|
+| Computing: Catena in user space | 12% | 8%, and 7% for the whole load generator |
+| Sending and disk requests: Catena in the kernel | 9% | 7% |
+| Sending: the tunnel | 28% | 24% |
+| Kernel threads, for the tunnel and the virtual disk | 16% | 7% |
+| Withheld by the host, mean and worst | 10%, 46% | 12%, 56% |
+| Idle, in which the disk had a request 41% of the time | 26% | 37% |
+
+The shares have not moved. A write took a mean of 62 ms from the gateway on, against 122 ms, and a sync 5.8 ms. A server's thread waited for a core 29% of the time. The host
+withheld more than a core from 15 storage machines. Probes have halved, to 410 a second for each gateway and 184 for each storage machine.
+
+The drill's own verdicts were worse than this table, because it counts the whole run: the touched volumes' longest requests had a p99 of 6.4 s and a maximum of 27 s. Every
+volume had three copies at most 58 s after the heal, but slow servers were dropped again afterwards, so the drill found no end of the heal, and failed `completed`, `settled`
+and `deadline`. The config service's p99 was 549 ms, and the leader yielded once during the prefill. `fsck` was not run in any of these runs.
+
+### A worse set of machines
+
+An earlier run of nearly the same code, with rebalancing on throughout, **showed no gain**. The host withheld more than a core from 31 storage machines.
+
+| | Measured | Limit |
+|---|---|---|
+| Write before the cut: p50, p90, p99 | 65, 680, 25,000 ms | Relay: 43, 213, 712. Replayed: 43, 229, 2,600 |
+| From the cut to the end of the heal: p50, p99 | 41, 25,000 ms | Relay: 30, 691 |
+| Stalls at the cut: half, 90%, p99 | 1.8, 3.2, 6.3 s | |
+| Three copies: half, 90%, the last machine | 55, 62, 65 s | |
+
+No read was wrong in 100 million requests. About 100 live servers were declared unreachable, and the leader yielded twice without a fault. About 1,300 volumes
+had two copies when the cut came, and 113 more lost all reachable copies than the first placement implied. Load relief made 4,900 moves, and did not keep up.
+
+**Beyond the peak,** that zone did not carry 1.3 times the load: it completed at most 420,000 of 520,000 writes/s, with a p99 of 3 s on the median client that finished.
+At 1.6 and 2.2 times it completed up to 580,000 and 715,000 in single seconds, because more requests share a packet, and 54 and 57 of the 60 clients had not drained their
+backlog when they were stopped, 24 s after the step began. What saturates is the cores of the slowest machines.
+
+## What stands in the way of twice the limit
+
+| Figure | Now | Obstacle | Measurement |
+|---|---|---|---|
+| Fault-free p99 | 2.4x the replayed limit at best, and 10x on worse machines | A write needs all three members, and a tenth to a fifth of the machines lack CPU time, different ones each minute. Moves follow too slowly | The relay's p99 is 108 ms between good machines, and 395 ms over all |
+| | | A machine needs 2.6 of its 4 cores, two thirds of that in the tunnel and the kernel's threads. Only fewer packets and disk requests lower it | 2.1 packets for each record, against one message; 7,000 disk writes a second |
+| p99 through the fault | 4.9x | Nothing moves during an outage, and the heal adds load to machines that are saturated | Untouched p99 of 10 s in the heal |
+| Resume | 11x, at the p99 | A verdict must wait out this network's own pauses, and the leader still handles every changed chain | Bare round trip p99 of 175 ms; the leader's thread 76 to 95% busy for 4 s |
+| Three copies | 3.6x | The rate of rejoins stays near its floor, because the zone's latency is never within 10% of its baseline for long (a guess from the rule) | About 1,200 rejoins a second, and at most 8% of the budget |

@@ -27,6 +27,9 @@ machines and back, on 360 routes, with no disk. It is written in Python, and it 
 lighter load would lower it too. A guest keeps at most 64 requests in flight, which the relay does not. The *replayed* limit therefore feeds
 each route's measured latencies to each of a client's 12 busiest volumes at that depth.
 
+**A volume's stall at the cut** is known only if it was that volume's longest request of the run. The rows for the resume omit the other touched volumes, a sixth to a half of
+about 39,000, which had a longer request at another time. The drill's own p99 includes those requests: 9.9 s in the first run.
+
 ## Commit `ea31581`
 
 One run. No read was wrong and no request failed in 91 million.

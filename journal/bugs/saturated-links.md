@@ -49,3 +49,5 @@ on its connection, which counts as silence, so servers can still leave chains.
 Four later runs of 40 to 60 s at that rate did not repeat it, and neither did a simulated link on which each
 record takes 4 s. At 5 Mbit/s volumes lost their health after 12 s, and at 1 Mbit/s after 4 s, which `test_saturated_link.py` has as an expected
 failure. No fix was tried: a longer timeout would delay the detection of every hung server.
+
+The servers' case also exceeds its limit of 12.08 s now and then: 1 of 26 runs on `ea31581`, and 2 of 36 later, with a median of 9.0 s for both. The test is unchanged.

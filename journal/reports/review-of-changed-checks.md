@@ -241,3 +241,5 @@ another limit or duration. The verdicts of the sections above stand; these are t
 | The mutations `excluded_member_is_witness` and `exclusion_ignores_leases` were added and removed | 3,000 random seeds catch neither. Scripted tests have both cases; the tester did not run the mutations against them. |
 | `chain.pml` lets two old disks hide a write of a skipped member | Only with `HAS_SKIPS`, where it is the documented risk. The earlier configurations assert the same as before. |
 | `make unit-test` runs the simulated tests last and at low priority | As strict: the two selections are complements. |
+
+Each test worker now starts [its own session](../bugs/starved-test-commands.md). The tester read that change and found it as strict.

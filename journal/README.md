@@ -43,6 +43,7 @@ The problem, each option with its numbers, and the choice.
 - [distributed-drill](design/distributed-drill.md): The drill on separate machines
 - [etcd-packed-log](design/etcd-packed-log.md): One etcd value per commit
 - [etcd-store](design/etcd-store.md): The metadata store on etcd
+- [exclusions](design/exclusions.md): The survivors of an outage change their own chains
 - [expected-id](design/expected-id.md): A change of a reused name carries the id
 - [failure-detection](design/failure-detection.md): Finding slow and hung servers by probes
 - [failure-domains](design/failure-domains.md): Rows, racks and hosts
@@ -115,6 +116,7 @@ Measurements and reviews of the whole system.
 - [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release
 - [separate-machines](reports/separate-machines.md): From one machine to the full zone
 - [slow-servers-in-two-releases](reports/slow-servers-in-two-releases.md): Slow and dead servers in 0.1.0 and 0.2.0
+- [snapshots-under-faults](reports/snapshots-under-faults.md): Snapshots, clones and exclusions under faults
 - [store-real-size](reports/store-real-size.md): The store at real size
 - [where-the-time-goes](reports/where-the-time-goes.md): Where the time goes in the full zone
 
@@ -351,6 +353,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [standby-change-with-partial-members](bugs/standby-change-with-partial-members.md): A config outage stalled a change with two partial members
 - [start-id](bugs/start-id.md): An older remote TLS client without a cookie base overwrote the current writer
 - [start-returns-before-admin-api](bugs/start-returns-before-admin-api.md): `dev start` returned before the admin API listened
+- [starved-test-commands](bugs/starved-test-commands.md): Commands of parallel tests got a follower's answer
 - [status-after-election](bugs/status-after-election.md): A new leader said `ok` while guests waited
 - [status-before-each-shard](bugs/status-before-each-shard.md): `status` was OK after the first report of a gateway's threads
 - [sub-block-write-at-partial-head](bugs/sub-block-write-at-partial-head.md): A sub-block write reverted the rest of its block

@@ -84,7 +84,7 @@ member that was never asked has no replica whose freshness could say so, so its 
 
 ## Measurements
 
-Commit `c87849d6`, on an otherwise idle machine with 32 cores. Both sides have the [fast verdict](outage-verdict.md), and "off" raises
+Commit `a664e76e`, on an otherwise idle machine with 32 cores. Both sides have the [fast verdict](outage-verdict.md), and "off" raises
 `min_excluded_replica_count`, so the difference is the exclusion's own gain. Times are in seconds from the cut.
 
 `bench/mass_fault.py --servers 450 --usage 0.1 --baseline 4s --fault 4s`, real processes, three alternating runs:

@@ -2,7 +2,7 @@
 
 **Status.** Small requests overtake large ones, backlogs drain on a credit ([backlog-drain.md](backlog-drain.md)), and
 `top` and `volume explain` show the wait for a share. A credit for each volume was built, measured and reverted: commit
-`055a45d1` holds it. A fair queue on the servers was not built, so recovery, scrub and merges keep their own pacing.
+`a36715ab` holds it. A fair queue on the servers was not built, so recovery, scrub and merges keep their own pacing.
 
 ## Problem
 

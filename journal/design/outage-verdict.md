@@ -27,7 +27,7 @@ there is less to tune but no rule fewer, except the one that kept a large outage
 
 ## Results
 
-900 servers on one idle machine, 25,000 requests/s, a cut of 270 for 4 s, tmpfs, no TLS. `cbe0311f` and `3d895196` ran alternately. Both are
+900 servers on one idle machine, 25,000 requests/s, a cut of 270 for 4 s, tmpfs, no TLS. `a1bef176` and `1009435a` ran alternately. Both are
 without exclusions, and `chain_changes_per_minute`, which acts only in the heal, was 120 and 240. The first run of the old version had 3 cores stolen.
 
 | | Before | With the verdict |

@@ -222,7 +222,7 @@ The author of the outage verdict, who wrote none of this change, reviewed it.
 | `request_window_test.cc` expects turns of four blocks on a credit, instead of whole windows at a rate | As strict for the new design. |
 | `backlog_queue_test.cc` replaces the tests of `BacklogPacer` | It lacked the case of a long stall of all volumes, which was then added. |
 
-## All changes from `ea31581` to `0acb229c`
+## All changes from `ea31581` to `1c165ecf`
 
 The tester, a model that wrote none of them, read the diffs of the existing tests, simulator checks and Spin models. No fault test has
 another limit or duration. The verdicts of the sections above stand; these are the other changes, and the gaps.

@@ -15,7 +15,7 @@ The tester, a model that wrote none of these features, checked their documented 
 ## Runs
 
 Each ran beside the audit's recorded clients, with `--skip-timing`, at a load average of 25 to 60. So they say nothing about latency,
-budgets or heal deadlines. The binaries were development builds from shortly before `0acb229c`.
+budgets or heal deadlines. The binaries were development builds from shortly before `1c165ecf`.
 
 | Scenarios, seed | Recorded requests | Faults | Exclusions | Snapshots | Reverts | Clones | Flatten commands | Exports | Result |
 |---|---|---|---|---|---|---|---|---|---|

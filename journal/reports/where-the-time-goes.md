@@ -86,7 +86,7 @@ The outage and the heal differ from these by at most 4 points on the machines ou
 **Beyond the peak the result is incomplete.** Steps of 8 s at up to 2.2 times the load drifted apart between the clients by a mistake in the
 script. The zone completed at most 630,000 writes in a second, 1.6 times the peak, and no answer was wrong.
 
-## Commit `7d69cf0b`: exclusions, the outage verdict, backlog credit and load relief
+## Commit `fde9a913`: exclusions, the outage verdict, backlog credit and load relief
 
 The questions were the same, for changes that had only run on one machine or in the simulator, and whether [load relief](../design/load-relief.md) helps at this size.
 One run, on other machines than the first. Before it, the zone ran for 190 s with load relief alternately off and on, which made 5,300 moves. **The cut therefore

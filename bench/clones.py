@@ -1,39 +1,24 @@
 #!/usr/bin/env python3
-"""Measures the snapshot commands, and what a boot storm of clones costs another volume.
+"""Measures what a boot storm of clones costs another volume.
 
-Each figure is the median over the rounds, with their range. See docs/snapshots.md.
+Each figure is the median over the rounds, with their range. See docs/performance.md.
 """
 
 import argparse
 import json
 import statistics
 import tempfile
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from systems import CatenaCluster, Condition, NbdLoad, Workload, run_program, start_catena
 
 IMAGE, QUIET_VOLUME = "volume0", "volume1"
-CONDITION = Condition(volume_count=2, volume_size_mib=256)
+CONDITION = Condition(volume_count=2, volume_size_mib=256, is_encrypted=True)
 QUIET_LOAD = Workload([QUIET_VOLUME], read_fraction=0.3, rate=2000)
 BOOT_SIZES = "4k/40:32k/40:128k/20"
 
 Figures = Iterator[tuple[str, float]]
-
-
-def measure_command_ms(cluster: CatenaCluster, command: str) -> float:
-    start_time = time.monotonic()
-    cluster.run(*command.split())
-    return 1000 * (time.monotonic() - start_time)
-
-
-def measure_commands(cluster: CatenaCluster, number: int) -> Figures:
-    snapshot = f"{IMAGE}@timed{number}"
-    for command in (f"volume show {IMAGE}", f"snapshot create {snapshot}",
-                    f"snapshot revert {snapshot}", f"volume clone {snapshot} timed{number}",
-                    f"snapshot delete {snapshot}"):
-        yield " ".join(command.split()[:2]) + ", ms", measure_command_ms(cluster, command)
 
 
 def run_storm(uri: str, arguments: argparse.Namespace, boot_rate: int) -> float:
@@ -82,8 +67,7 @@ def main() -> None:
           start_catena(Path(parent) / "cluster", condition=CONDITION) as cluster):
         cluster.get_system().prefill()
         for number in range(arguments.rounds):
-            for name, value in (*measure_commands(cluster, number),
-                                *measure_storm(cluster, arguments, number)):
+            for name, value in measure_storm(cluster, arguments, number):
                 results.setdefault(name, []).append(value)
     for name, values in results.items():
         print(f"{name:48} {statistics.median(values):8.1f}"

@@ -1,17 +1,19 @@
 #!/usr/bin/env python3
 """Runs Catena, Ceph, nbdkit and plain files alternately on one disk and prints a table.
 
-By default each system holds one aged volume of 10 GiB on three servers that are 85% full, which
-takes 41 GiB of disk and several minutes to prepare. Each cell is the median over the rounds, with
+By default each system holds eight aged volumes of 128 MiB on three servers that are 85% full, and
+encrypts the traffic between its nodes. Each cell is the median over the rounds, with
 the worst round in parentheses. Needs the Debian packages in bench/packages.txt.
 See docs/performance.md.
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import dataclasses
 import functools
 import math
+import signal
 import statistics
 import sys
 import tempfile
@@ -20,8 +22,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 from full_copy import measure_beside_copy
+from server_faults import measure_through_fault
 from systems import (DEFAULT_BINARY, VOLUME_NAMES, Condition, Measurement, NbdLoad, NbdSystem,
-                     System, Workload, create_disk_files, make_real_size_condition, start_catena,
+                     System, Workload, create_disk_files, make_aged_condition, start_catena,
                      start_ceph, start_nbdkit)
 
 ONE_VOLUME = VOLUME_NAMES[:1]
@@ -31,10 +34,15 @@ BULK_WRITES = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", trim_fraction=0.1
 BULK_READS = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", read_fraction=1)
 SEQUENTIAL_READS = Workload(sizes="1m", depth=4, is_sequential=True, read_fraction=1)
 STEADY = Workload(depth=16, rate=3000, read_fraction=0.3)
-THROUGHPUT = ("per_second", "p99_us", "server_cpu_us", "disk_read_ratio", "disk_write_ratio")
+# 400,000 writes/s on 900 servers are 444 for each server.
+ZONE_PEAK = Workload(depth=16, rate=3 * 444, skew=0.99)
+THROUGHPUT = ("per_second", "p99_us", "server_cpu_us", "disk_read_ratio", "disk_write_ratio",
+              "server_memory_mib")
 LATENCY = ("p50_us", "p99_us")
+FAULT_LATENCY = ("p50_us", "p99_us", "max_us", "recovery_ms")
 TAIL_LATENCY = ("per_second", "p50_us", "p99_us", "p999_us")
 BANDWIDTH = ("mib_per_second",)
+READ_BANDWIDTH = (*BANDWIDTH, "disk_read_ratio")
 
 
 def measure_at_half_of_peak(system: NbdSystem, workload: Workload, seconds: float) -> Measurement:
@@ -67,6 +75,13 @@ class Case:
     # Present for the cases that need `catena bench`.
     measure_nbd: Callable[[NbdSystem, Workload, float], Measurement] | None = None
     is_only_for_catena: bool = True  # If it has measure_nbd.
+    has_fault: bool = False
+
+
+def make_fault_case(fault: signal.Signals, warmup_seconds: float) -> Case:
+    return Case(dataclasses.replace(ZONE_PEAK, warmup_seconds=warmup_seconds), FAULT_LATENCY,
+                functools.partial(measure_through_fault, fault=fault),
+                is_only_for_catena=False, has_fault=True)
 
 
 CASES = {
@@ -82,8 +97,12 @@ CASES = {
     "write-16k": Case(Workload(sizes="16k"), BANDWIDTH),
     "write-64k": Case(Workload(sizes="64k", depth=16), BANDWIDTH),
     "write-1m": Case(Workload(sizes="1m", depth=4, is_sequential=True), BANDWIDTH),
-    "read-1m": Case(SEQUENTIAL_READS, BANDWIDTH),
-    "open-loop-writes": Case(Workload(depth=16, rate=5000), TAIL_LATENCY, NbdSystem.measure, False),
+    "read-1m": Case(SEQUENTIAL_READS, READ_BANDWIDTH),
+    "read-1m-one-volume": Case(
+        dataclasses.replace(SEQUENTIAL_READS, volumes=ONE_VOLUME, depth=16), READ_BANDWIDTH),
+    "zone-peak": Case(ZONE_PEAK, (*TAIL_LATENCY, "server_cpu_us"), NbdSystem.measure, False),
+    "open-loop-writes": Case(dataclasses.replace(ZONE_PEAK, rate=5000), TAIL_LATENCY,
+                             NbdSystem.measure, False),
     "steady-alone": Case(STEADY, LATENCY, NbdSystem.measure),
     "steady-beside-copy": Case(STEADY, LATENCY + BANDWIDTH, measure_beside_copy),
     "lone-write": Case(Workload(rate=1000), (*LATENCY, "server_cpu_us"), NbdSystem.measure),
@@ -103,11 +122,17 @@ CASES = {
         QUIET, LATENCY + BANDWIDTH,
         functools.partial(measure_beside_bulk_load, gateways=slice(1, None),
                           bulk_workload=BULK_READS)),
+    "crash": make_fault_case(signal.SIGKILL, warmup_seconds=0.5),
+    # Catena measures its tolerance for a slow server in the first 2.5 s of a load.
+    "hang": make_fault_case(signal.SIGSTOP, warmup_seconds=3),
 }
-REAL_SIZE_CASES = ["write-depth-1", "write-uniform", "write-zipf", "open-loop-writes",
-                   "read-uniform", "read-zipf", "read-1m", "steady-alone", "steady-beside-copy"]
+SEQUENTIAL_READ_CASES = ["read-1m", "read-1m-one-volume"]
+# The faults come last, because a returning server changes the order of the chains.
+AGED_CASES = [*SEQUENTIAL_READ_CASES, "read-depth-1", "read-zipf", "write-depth-1", "zone-peak",
+              "write-zipf", "crash", "hang"]
 SMALL_CASES = [name for name in CASES if not name.startswith("steady-")]
-FRESH_CASE = "read-1m-before-ageing"
+FAULT_WINDOW_SECONDS = 8
+FRESH_SUFFIX = "-before-ageing"
 
 Results = dict[tuple[str, str], list[Measurement]]  # By case and system.
 
@@ -136,7 +161,7 @@ def measure_case(system: System, case: Case, seconds: float) -> Measurement | No
     if case.measure_nbd is None:
         return system.measure(case.workload, seconds)
     if isinstance(system, NbdSystem):
-        is_suitable = system.cluster is not None or not case.is_only_for_catena
+        is_suitable = system.cluster is not None or not (case.is_only_for_catena or case.has_fault)
         return case.measure_nbd(system, case.workload, seconds) if is_suitable else None
     if system.export is None or case.is_only_for_catena:
         return None
@@ -151,20 +176,28 @@ def record_result(results: Results, case_name: str, system_name: str, result: Me
           file=sys.stderr)
 
 
-def run_cases(systems: dict[str, System], arguments: argparse.Namespace, results: Results) -> None:
+def get_case_seconds(case: Case, arguments: argparse.Namespace) -> float:
+    if case.has_fault:
+        return FAULT_WINDOW_SECONDS
+    workload = case.workload
+    is_long = workload.rate or (workload.read_fraction == 0 and workload.depth > 1)
+    return float(arguments.seconds if is_long else arguments.other_seconds)
+
+
+def run_cases(systems: dict[str, System], case_names: list[str], arguments: argparse.Namespace,
+              label_suffix: str = "") -> Results:
+    results: Results = {}
     limiter = WriteLimiter(arguments.write_limit)
-    for _ in range(arguments.rounds):
-        for case_name in arguments.cases:
-            case = CASES[case_name]
-            if case.workload.sizes == "1m":
-                time.sleep(2)  # Large requests yield for that long after small ones.
-            is_write = case.workload.read_fraction == 0 and case.workload.depth > 1
-            seconds = arguments.seconds if is_write and not case.workload.rate else min(
-                arguments.seconds, arguments.other_seconds)
+    for case_name in case_names:
+        case = CASES[case_name]
+        if case.workload.sizes == "1m":
+            time.sleep(2)  # Large requests yield for that long after small ones.
+        for _ in range(arguments.rounds):
             for system_name, system in systems.items():
                 limiter.wait_for_writeback()
-                if measurement := measure_case(system, case, seconds):
-                    record_result(results, case_name, system_name, measurement)
+                if measurement := measure_case(system, case, get_case_seconds(case, arguments)):
+                    record_result(results, case_name + label_suffix, system_name, measurement)
+    return results
 
 
 def format_value(metric: str, value: float) -> str:
@@ -180,12 +213,12 @@ def format_cell(measurements: list[Measurement], metric: str) -> str:
         f" ({format_value(metric, worst)})" if len(values) > 1 else "")
 
 
-def format_table(results: Results, system_names: list[str], case_names: list[str]) -> str:
+def format_table(results: Results, system_names: list[str]) -> str:
     rows = [["Case", "Metric", *system_names], ["---"] * (len(system_names) + 2)]
     rows += [[case, metric, *(format_cell(results.get((case, system), []), metric)
                               for system in system_names)]
-             for case in case_names
-             for metric in (BANDWIDTH if case == FRESH_CASE else CASES[case].metrics)]
+             for case in dict.fromkeys(case for case, _ in results)
+             for metric in CASES[case.removesuffix(FRESH_SUFFIX)].metrics]
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
@@ -206,56 +239,53 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("systems", nargs="*", default=["catena", "ceph"],
                         help="ceph, nbdkit, disk, catena or the path of another catena program; "
-                             "the last two take settings, as in catena,force_tls=true,capacity=2G")
+                             "the last two take settings, as in catena,capacity=2G")
+    parser.add_argument("--unencrypted", action="store_true",
+                        help="turn off Catena's TLS and Ceph's secure mode")
     parser.add_argument("--small", action="store_true",
                         help="use 8 fresh volumes of 128 MiB on 6 servers that are 25%% full, "
                              "which takes 15 GiB per system")
-    parser.add_argument("--volume-mib", type=int, default=10240,
-                        help="scales the default condition, which takes four times this per system")
+    parser.add_argument("--volume-mib", type=int, default=128,
+                        help="scales the default condition, which takes 32 times this per system")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="on the file system to measure")
-    parser.add_argument("--keep", action="store_true",
-                        help="leave the prepared Catena clusters in the directory, and reuse them")
     parser.add_argument("--cases", nargs="+", choices=CASES, metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--seconds", type=float,
-                        help="of one measurement of saturating writes; default 60, or 5 if small")
-    parser.add_argument("--other-seconds", type=float, default=10, help="of any other, at most")
+    parser.add_argument("--seconds", type=float, default=3,
+                        help="of one measurement of saturating writes or of an open loop")
+    parser.add_argument("--other-seconds", type=float, default=1,
+                        help="of any other measurement without a fault")
     parser.add_argument("--prefills", type=int, default=1,
                         help="use 7 with --small on tmpfs, so that all of the stores is allocated")
     parser.add_argument("--write-limit", type=float, default=math.inf, metavar="MIB_PER_SECOND",
                         help="pause between measurements to keep the average of disk writes below "
                              "this, for a disk that slows down when its cache is full")
     arguments = parser.parse_args()
-    arguments.cases = arguments.cases or (SMALL_CASES if arguments.small else REAL_SIZE_CASES)
-    arguments.seconds = arguments.seconds or (5 if arguments.small else 60)
-    if not arguments.small and any(name.startswith("quiet-beside") for name in arguments.cases):
-        parser.error("the cases quiet-beside-* need the eight volumes of --small")
+    arguments.cases = arguments.cases or (SMALL_CASES if arguments.small else AGED_CASES)
     return arguments
 
 
 def main() -> None:
     arguments = parse_arguments()
-    condition = Condition() if arguments.small else make_real_size_condition(arguments.volume_mib)
+    condition = dataclasses.replace(
+        Condition() if arguments.small else make_aged_condition(arguments.volume_mib),
+        is_encrypted=not arguments.unencrypted)
     results: Results = {}
-    systems = {}
     with contextlib.ExitStack() as stack:
-        directory = arguments.directory if arguments.keep else Path(
-            stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
-        for index, name in enumerate(arguments.systems):
-            system = systems[name] = start_system(stack, name, directory / str(index), condition)
-            if (marker := directory / str(index) / "prepared").exists():
-                continue
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
+        systems = {name: start_system(stack, name, directory / str(index), condition)
+                   for index, name in enumerate(arguments.systems)}
+        for system in systems.values():
             for _ in range(arguments.prefills):
                 system.prefill()
-            if condition.is_aged:
-                for _ in range(3):
-                    record_result(results, FRESH_CASE, name, system.measure(SEQUENTIAL_READS, 3))
-                system.age()
-            marker.touch()
-        run_cases(systems, arguments, results)
-    has_fresh_case = any(case == FRESH_CASE for case, _ in results)
-    print(format_table(results, list(systems), arguments.cases + [FRESH_CASE] * has_fresh_case))
+        if condition.is_aged:
+            fresh_cases = [name for name in arguments.cases if name in SEQUENTIAL_READ_CASES]
+            results |= run_cases(systems, fresh_cases, arguments, FRESH_SUFFIX)
+            with concurrent.futures.ThreadPoolExecutor() as executor:
+                for future in [executor.submit(system.age) for system in systems.values()]:
+                    future.result()
+        results |= run_cases(systems, arguments.cases, arguments)
+    print(format_table(results, list(systems)))
 
 
 if __name__ == "__main__":

@@ -27,7 +27,7 @@ NORMAL_NAMES = tuple(f"normal{index}" for index in range(16))
 NORMAL_SIZE_MIB = 16
 ALL_NAMES = (*VOLUME_NAMES, *NORMAL_NAMES)
 REQUEST_COST_BYTES = 4096  # A request's share of a resource, besides its bytes.
-UNSHARED_DELAY_SECONDS = 2  # After the last small request, large ones yield for this long.
+UNSHARED_DELAY_SECONDS = 3.5  # After the last light request, heavy volumes yield for this long.
 
 BULK = Workload(VOLUME_NAMES[:1], depth=16, sizes="1m", is_sequential=True)
 CHECKPOINT = Workload(VOLUME_NAMES[:1], depth=4, sizes="1m")
@@ -110,7 +110,8 @@ class Round:
         self.seconds: float = arguments.seconds
         self.mixed_rate: float = arguments.mixed_rate
         self.normal = Workload(NORMAL_NAMES, depth=16, rate=arguments.normal_rate, skew=0.99,
-                               read_fraction=0.3, sizes="512:5,4k:75,8k:10,16k:10")
+                               read_fraction=0.3, sizes="512:5,4k:75,8k:10,16k:10",
+                               warmup_seconds=arguments.normal_warmup)
 
     @contextlib.contextmanager
     def keep_running(self, *workloads: Workload) -> Iterator[list[Report]]:
@@ -282,6 +283,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="use 4 on tmpfs, so that every page of the stores is allocated")
     parser.add_argument("--normal-rate", type=float, default=2700,
                         help="requests per second of the normal load")
+    parser.add_argument("--normal-warmup", type=float, default=0.5,
+                        help="seconds for which the normal load runs before it is measured")
     parser.add_argument("--mixed-rate", type=float, default=2000,
                         help="requests per second of the mixed load")
     parser.add_argument("--link-mbit", type=int, default=0,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Counts the packets, wake-ups and CPU time of one unbatched write, with TLS.
+"""Counts the packets, wake-ups and CPU time of one unbatched request, with TLS.
 
 The defaults give each volume, link and gateway connection the request rate that it has in a zone
 of 900 servers. Each cluster runs in its own network namespace, so this needs root or `unshare -r`.
@@ -8,6 +8,7 @@ See docs/performance.md.
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -18,10 +19,11 @@ from pathlib import Path
 from systems import (DEFAULT_BINARY, CatenaCluster, NbdLoad, Workload, get_cpu_seconds,
                      run_program, start_catena)
 
-SETTINGS = ("servers=100", "gateways=7", "capacity=1G", "storage.sparse_file=true",
-            "recovery.max_neighbors=16", "force_tls=true", "max_poll_duration=0")
-VOLUME_COUNT = 1670
-WRITES_PER_SECOND = 11100
+SETTINGS = ("capacity=1G", "storage.sparse_file=true", "recovery.max_neighbors=16",
+            "force_tls=true", "max_poll_duration=0")
+GATEWAYS_PER_SERVER = 0.07
+VOLUMES_PER_SERVER = 16.7
+REQUEST_RATE_PER_SERVER = 111
 WARMUP_SECONDS = 5
 
 
@@ -43,32 +45,45 @@ def count_segments(gateway_pids: list[int]) -> Counter[str]:
     return counts
 
 
-def read_counters(server_pids: list[int], gateway_pids: list[int]) -> dict[str, float]:
+def count_disk_requests(directory: Path) -> dict[str, int]:
+    """Returns the requests of all processes to the device of `directory`, if it has one."""
+    device = directory.stat().st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    if not path.exists():
+        return {}
+    fields = [int(field) for field in path.read_text().split()]
+    return {"disk_reads": fields[0], "disk_writes": fields[4], "disk_flushes": fields[15]}
+
+
+def read_counters(server_pids: list[int], gateway_pids: list[int],
+                  directory: Path) -> dict[str, float]:
     interfaces = json.loads(run_program("ip", "-json", "-statistics", "link"))
     return {"packets": sum(link["stats64"]["tx"]["packets"] for link in interfaces),
             "server_wakeups": count_wakeups(server_pids),
             "server_cpu_us": get_cpu_seconds(server_pids) * 1e6,
             "gateway_cpu_us": get_cpu_seconds(gateway_pids) * 1e6,
-            **count_segments(gateway_pids)}
+            **count_segments(gateway_pids), **count_disk_requests(directory)}
 
 
 def measure_cluster(cluster: CatenaCluster, arguments: argparse.Namespace) -> dict[str, float]:
-    cluster.run("volume", "create", "lone", "--size", "1G", "--count", VOLUME_COUNT)
+    volume_count = round(VOLUMES_PER_SERVER * arguments.servers)
+    rate = REQUEST_RATE_PER_SERVER * arguments.servers
+    cluster.run("volume", "create", "lone", "--size", "1G", "--count", volume_count)
     system = cluster.get_system()
     gateway_pids = [node["pid"] for node in cluster.list_nodes("gateway")]
     workload = Workload(["lone"], depth=64, skew=0.8, read_fraction=arguments.read_fraction,
-                        rate=WRITES_PER_SECOND / (1 - arguments.read_fraction),
-                        warmup_seconds=WARMUP_SECONDS)
+                        rate=rate, warmup_seconds=WARMUP_SECONDS)
     # The load outlasts the second reading of the counters.
-    load = NbdLoad(system.uris, workload, arguments.seconds + 2, f"--count={VOLUME_COUNT}",
-                   "--working-set=256K", "--max-poll=0s", "--skip-read-back")
+    load = NbdLoad(system.uris, workload, arguments.seconds + 2, f"--count={volume_count}",
+                   "--working-set=256K", "--max-poll=0s", "--skip-read-back",
+                   *(["--prefill"] if arguments.read_fraction else []))
     start_time = time.monotonic()
-    first = read_counters(list(system.server_pids), gateway_pids)
+    first = read_counters(list(system.server_pids), gateway_pids, arguments.directory)
     time.sleep(max(0, start_time + arguments.seconds - time.monotonic()))
-    write_count = WRITES_PER_SECOND * (time.monotonic() - start_time)
-    last = read_counters(list(system.server_pids), gateway_pids)
+    request_count = rate * (time.monotonic() - start_time)
+    last = read_counters(list(system.server_pids), gateway_pids, arguments.directory)
     latency = load.wait_for_report()["total"]["all"]
-    return {**{name: (last[name] - first[name]) / write_count for name in sorted(last)},
+    return {**{name: (last[name] - first[name]) / request_count for name in sorted(last)},
             **{name: latency[name] for name in ("p50_us", "p99_us")}}
 
 
@@ -76,6 +91,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("systems", nargs="*", default=["catena"], help="as for compare.py")
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
+    parser.add_argument("--servers", type=int, default=100, help="scales the load too")
     parser.add_argument("--read-fraction", type=float, default=0)
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--in-namespace", action="store_true",
@@ -84,11 +100,14 @@ def main() -> None:
     if not arguments.in_namespace:
         sys.exit(subprocess.call(["unshare", "--net", sys.executable, *sys.argv, "--in-namespace"]))
     run_program("ip", "link", "set", "lo", "up")
+    common_settings = (*SETTINGS, f"servers={arguments.servers}",
+                       f"gateways={max(1, round(GATEWAYS_PER_SERVER * arguments.servers))}")
     for system in arguments.systems:
         program, *settings = system.split(",")
         binary = DEFAULT_BINARY if program == "catena" else Path(program).resolve()
         with (tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
-              start_catena(Path(directory) / "cluster", binary, (*SETTINGS, *settings)) as cluster):
+              start_catena(Path(directory) / "cluster", binary,
+                           (*common_settings, *settings)) as cluster):
             results = measure_cluster(cluster, arguments)
         print(system, *(f"{name}={value:.2f}" for name, value in results.items()), flush=True)
 

@@ -76,7 +76,8 @@ def print_figures(report: dict[str, Any]) -> None:
             print(f"writes to {group} volumes from the fault on: p99 {p99_ms:.1f} ms, "
                   f"{p99_ms / baseline['p99_ms']:.1f}x")
     checks = report["checks"]
-    for key in ("resume", "untouched_latency", "heal_time", "config_latency"):
+    for key in ("correctness", "leaks", "resume", "skip", "registration", "untouched_latency",
+                "heal_time", "deadline", "config_latency"):
         if key in checks:
             print(f"{key}: {checks[key]['measured']}")
     print("failed checks:", *(key for key, check in checks.items() if check["passed"] is False))

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import itertools
 import json
 import os
 import signal
@@ -31,15 +32,17 @@ class Condition:
     capacity_mib: int = SERVER_CAPACITY_MIB
     is_aged: bool = False  # Every block is overwritten once, in random order.
     settings: tuple[str, ...] = ()  # Of Catena.
+    is_encrypted: bool = False  # Between nodes: TLS for Catena, and the secure mode for Ceph.
 
     def list_volumes(self) -> tuple[str, ...]:
         return VOLUME_NAMES[:self.volume_count]
 
 
-def make_real_size_condition(volume_size_mib: int) -> Condition:
-    """One aged volume that fills three servers to 85%, with a full server's share of map memory."""
-    map_memory_kib = volume_size_mib * MAP_MEMORY_MIB_PER_TIB // 1024
-    return Condition(3, 1, volume_size_mib, round(volume_size_mib / 0.85), True,
+def make_aged_condition(volume_size_mib: int) -> Condition:
+    """Aged volumes that fill three servers to 85%, with a full server's share of map memory."""
+    stored_mib = VOLUME_COUNT * volume_size_mib
+    map_memory_kib = stored_mib * MAP_MEMORY_MIB_PER_TIB // 1024
+    return Condition(3, VOLUME_COUNT, volume_size_mib, round(stored_mib / 0.85), True,
                      (f"storage.map_memory={map_memory_kib}K", "recovery.rebalance=false"))
 
 
@@ -71,9 +74,11 @@ class Measurement:
     p99_us: float
     p999_us: float
     max_us: float
-    server_cpu_us: float  # Per request, summed over the storage processes.
-    disk_read_ratio: float  # Bytes that those processes read per byte of the requests.
-    disk_write_ratio: float
+    server_cpu_us: float = 0  # Per request, summed over the storage processes.
+    disk_read_ratio: float = 0  # Bytes that those processes read per byte of the requests.
+    disk_write_ratio: float = 0
+    server_memory_mib: float = 0  # Resident at the end, summed over those processes.
+    recovery_ms: float = 0  # From the return of a failed server until there are three copies.
 
 
 def run_program(*arguments: object, **options: Any) -> str:
@@ -107,6 +112,11 @@ def get_disk_bytes(pids: Sequence[int], counter: str) -> int:
                for pid in pids)
 
 
+def get_resident_mib(pids: Sequence[int]) -> float:
+    page_count = sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids)
+    return page_count * os.sysconf("SC_PAGE_SIZE") / MIB
+
+
 class ResourceMeter:
     """What processes use between the construction and `stop`."""
 
@@ -125,7 +135,8 @@ class ResourceMeter:
         cpu_seconds, read_bytes, written_bytes = self.totals
         return {"server_cpu_us": cpu_seconds * 1e6 / request_count,
                 "disk_read_ratio": read_bytes / byte_count,
-                "disk_write_ratio": written_bytes / byte_count}
+                "disk_write_ratio": written_bytes / byte_count,
+                "server_memory_mib": get_resident_mib(self.pids)}
 
 
 class NbdLoad:
@@ -161,6 +172,26 @@ class NbdLoad:
         report: dict[str, Any] = json.loads(output)
         return report
 
+    def wait_for_measurement(self, meter: ResourceMeter | None = None) -> Measurement:
+        report = self.wait_for_report()
+        if report["no_space_errors"]:
+            raise RuntimeError(f"{report['no_space_errors']} writes failed with ENOSPC")
+        total = report["total"]["all"]
+        count = total.pop("count")
+        byte_count = count * total["mib_per_second"] * MIB / total["per_second"]
+        return Measurement(**total, **(meter.divide_totals(count, byte_count) if meter else {}))
+
+
+@dataclass
+class ReplicatedServers:
+    """What a fault needs to know about the storage processes of Catena or Ceph."""
+    pids: list[int]
+    restart: Callable[[int], int]  # From the index of a killed server to its new pid.
+    has_three_copies: Callable[[], bool]
+
+    def __post_init__(self) -> None:
+        self.fault_targets = itertools.cycle(range(len(self.pids)))
+
 
 @dataclass
 class NbdSystem:
@@ -169,6 +200,7 @@ class NbdSystem:
     server_pids: Sequence[int]
     volumes: Sequence[str] = VOLUME_NAMES
     cluster: "CatenaCluster | None" = None
+    servers: ReplicatedServers | None = None
 
     def run_pass(self, option: str) -> None:
         workload = Workload(self.volumes, read_fraction=1, warmup_seconds=0)
@@ -185,13 +217,7 @@ class NbdSystem:
         meter = ResourceMeter(self.server_pids)
         load.wait_for_line("load stopped")
         meter.stop()
-        report = load.wait_for_report()
-        if report["no_space_errors"]:
-            raise RuntimeError(f"{report['no_space_errors']} writes failed with ENOSPC")
-        total = report["total"]["all"]
-        count = total.pop("count")
-        byte_count = count * total["mib_per_second"] * MIB / total["per_second"]
-        return Measurement(**total, **meter.divide_totals(count, byte_count))
+        return load.wait_for_measurement(meter)
 
 
 @dataclass
@@ -264,11 +290,24 @@ class CatenaCluster:
     def list_nodes(self, role: str) -> list[dict[str, Any]]:
         return [node for node in json.loads(self.run_dev("ps", "--json")) if node["role"] == role]
 
+    def restart_server(self, server_id: str) -> int:
+        """Returns the new pid."""
+        self.run_dev("start", server_id)
+        return next(int(node["pid"]) for node in self.list_nodes("storage")
+                    if node["id"] == server_id)
+
+    def has_three_copies(self) -> bool:
+        volume_counts = json.loads(self.run("status", "--json"))["volumes"]
+        return int(volume_counts["healthy"]) == self.condition.volume_count
+
     def get_system(self) -> NbdSystem:
+        nodes = [node for node in self.list_nodes("storage") if node.get("pid")]
+        servers = ReplicatedServers([node["pid"] for node in nodes],
+                                    lambda index: self.restart_server(nodes[index]["id"]),
+                                    self.has_three_copies)
         return NbdSystem([f"nbd+unix://?socket={node['nbd_socket']}"
                           for node in self.list_nodes("gateway")],
-                         [node["pid"] for node in self.list_nodes("storage") if node.get("pid")],
-                         self.condition.list_volumes(), self)
+                         servers.pids, self.condition.list_volumes(), self, servers)
 
 
 @contextlib.contextmanager
@@ -276,10 +315,11 @@ def start_catena(directory: Path, binary: Path = DEFAULT_BINARY,
                  settings: Sequence[str] = (),
                  condition: Condition = Condition()) -> Iterator[CatenaCluster]:
     """`settings` are KEY=VALUE pairs; `servers`, `capacity` and `gateways` are options of `dev up`,
-    and keys in upper case are environment variables of the nodes. A cluster that exists
-    in `directory` is started as it is."""
+    and keys in upper case are environment variables of the nodes. An empty VALUE removes a setting
+    of `condition`. A cluster that exists in `directory` is started as it is."""
     values = {"capacity": f"{condition.capacity_mib}M", "gateways": str(condition.volume_count),
               "servers": str(condition.server_count),
+              "force_tls": "true" if condition.is_encrypted else "",
               **dict(item.split("=", 1) for item in (*condition.settings, *settings))}
     cluster = CatenaCluster(binary, directory, condition)
     environment = {**os.environ, **{key: values.pop(key) for key in list(values) if key.isupper()}}
@@ -290,7 +330,7 @@ def start_catena(directory: Path, binary: Path = DEFAULT_BINARY,
         else:
             cluster.run_dev("up", *(f"--{key}={values.pop(key)}"
                                     for key in ("servers", "capacity", "gateways")),
-                            *(f"--set={key}={value}" for key, value in values.items()),
+                            *(f"--set={key}={value}" for key, value in values.items() if value),
                             env=environment)
             cluster.run("volume", "create", "volume", "--size", f"{condition.volume_size_mib}M",
                         "--count", condition.volume_count)
@@ -335,13 +375,26 @@ def start_ceph(directory: Path, condition: Condition = Condition()) -> Iterator[
     run_program(script, "up", directory, condition.server_count,
                 env={**os.environ, "IMAGE_COUNT": str(condition.volume_count),
                      "IMAGE_SIZE_MIB": str(condition.volume_size_mib),
-                     "OSD_SIZE_MIB": str(osd_size_mib)})
-    pids = [int(path.read_text()) for path in directory.glob("run/osd.*.pid")]
+                     "OSD_SIZE_MIB": str(osd_size_mib),
+                     "MESSENGER_MODE": "secure" if condition.is_encrypted else "crc"})
+
+    def get_osd_pid(index: int) -> int:
+        return int((directory / "run" / f"osd.{index}.pid").read_text())
+
+    def restart_osd(index: int) -> int:
+        run_program(script, "start", directory, index)
+        return get_osd_pid(index)
+
+    def has_three_copies() -> bool:
+        return subprocess.run([script, "is-clean", directory]).returncode == 0
+
+    pids = [get_osd_pid(index) for index in range(condition.server_count)]
+    servers = ReplicatedServers(pids, restart_osd, has_three_copies)
 
     @contextlib.contextmanager
     def export_images() -> Iterator[NbdSystem]:
         with export_ceph_images(directory, condition.list_volumes()) as uris:
-            yield NbdSystem(list(uris.values()), pids, condition.list_volumes())
+            yield NbdSystem(list(uris.values()), pids, condition.list_volumes(), servers=servers)
 
     try:
         yield FioSystem(["--ioengine=rbd", "--clientname=admin", "--pool=rbd"], "rbdname", pids,

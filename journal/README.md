@@ -21,6 +21,7 @@ The problem, each option with its numbers, and the choice.
 - [build-and-test-times](design/build-and-test-times.md): Build and test times
 - [capacity-simulator](design/capacity-simulator.md): A simulator with capacity
 - [chain-change](design/chain-change.md): One etcd write and two flushes per chain change
+- [chain-reads](design/chain-reads.md): A lone read follows the chain
 - [cinder-driver](design/cinder-driver.md): The Cinder driver
 - [clones-in-the-gateway](design/clones-in-the-gateway.md): Clones, flattening and backup live in the gateway
 - [config-availability](design/config-availability.md): Answering within 2 s without a leader
@@ -67,6 +68,7 @@ The problem, each option with its numbers, and the choice.
 - [node-authentication](design/node-authentication.md): Authentication between nodes
 - [nvme-target](design/nvme-target.md): The NVMe/TCP target
 - [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
+- [outage-verdict-limits](design/outage-verdict-limits.md): Blips, a new leader, and what the outage verdict still misses
 - [outage-verdict](design/outage-verdict.md): One verdict on a mass outage, by polls
 - [ownership-in-the-gateway](design/ownership-in-the-gateway.md): Ownership in the gateway
 - [ownership](design/ownership.md): Exclusive ownership
@@ -75,6 +77,8 @@ The problem, each option with its numbers, and the choice.
 - [recovery-ledger](design/recovery-ledger.md): One ledger for the space that recovery takes
 - [recovery-pacing](design/recovery-pacing.md): Pacing rejoins and resumed volumes
 - [recovery-scheduler](design/recovery-scheduler.md): Structure of the recovery scheduler, placement and the heal deadline
+- [rejoin-cost](design/rejoin-cost.md): What a rejoin costs, and how fast rejoins start
+- [resident-map](design/resident-map.md): Reads without a map page
 - [server-skip](design/server-skip.md): Resuming after a power loss without the missing servers
 - [short-change](design/short-change.md): From a verdict to resumed I/O
 - [simulator](design/simulator.md): The deterministic simulator
@@ -88,12 +92,14 @@ The problem, each option with its numbers, and the choice.
 - [space-credit](design/space-credit.md): Space credit between chain members
 - [space-pressure](design/space-pressure.md): Space pressure
 - [sparse-transfers](design/sparse-transfers.md): Exports and imports in proportion to the data
+- [starved-hosts](design/starved-hosts.md): Detection on hosts that lack processor time
 - [store-ageing](design/store-ageing.md): Allocation in a full, aged store
 - [store-bulk-scheduling](design/store-bulk-scheduling.md): Small commits beside bulk data
 - [store-design](design/store-design.md): The local store: write once, with a paged map
 - [store-group-commit](design/store-group-commit.md): How a group commit reaches the disk
 - [store-layers](design/store-layers.md): Layers in the store
 - [storm-latency](design/storm-latency.md): Write latency through a storm
+- [transfer-offload](design/transfer-offload.md): Worker threads for TLS and sockets
 - [upgrade-test](design/upgrade-test.md): Testing the upgrade from f22f599
 - [using-store-layers](design/using-store-layers.md): What the code above the store must do to use its layers
 - [volume-rename](design/volume-rename.md): Renaming a volume
@@ -102,20 +108,28 @@ The problem, each option with its numbers, and the choice.
 
 Measurements and reviews of the whole system.
 
+- [a-thousand-servers-on-one-machine](reports/a-thousand-servers-on-one-machine.md): 1,000 servers and 140,000 volumes on one machine
 - [assumptions-review](reports/assumptions-review.md): Review of the assumptions about other software
 - [baseline](reports/baseline.md): Baseline
 - [caveats-review](reports/caveats-review.md): Review of the documented caveats
 - [cost-of-the-fixes](reports/cost-of-the-fixes.md): What the fixes of 0.2.1 cost on the I/O path
+- [damage-with-snapshots-and-clones](reports/damage-with-snapshots-and-clones.md): The simulator's damage and full-disk phases with snapshots and clones
+- [data-path-table](reports/data-path-table.md): One request, one volume and one server
 - [design-review](reports/design-review.md): Design review
 - [drills-at-d712349](reports/drills-at-d712349.md): The drills on one machine at `d712349`
+- [figures-of-0.3.0](reports/figures-of-0.3.0.md): Measuring 0.3.0 beside Ceph
+- [figures-of-earlier-releases](reports/figures-of-earlier-releases.md): The figures of 0.1.0 and 0.2.0
+- [independent-check-of-0.3.0](reports/independent-check-of-0.3.0.md): The independent check of version 0.3.0
 - [independent-check](reports/independent-check.md): An independent check of the promises
 - [long-checks](reports/long-checks.md): Results of the checks that `make test` does not run
 - [ownership-on-real-processes](reports/ownership-on-real-processes.md): An attempt to break ownership on real processes
 - [performance-limits](reports/performance-limits.md): What bounds the missed targets
+- [promise-3-on-separate-machines](reports/promise-3-on-separate-machines.md): Promise 3 and a power loss on separate machines
 - [review-of-changed-checks](reports/review-of-changed-checks.md): Review of changed checks
 - [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release
 - [separate-machines](reports/separate-machines.md): From one machine to the full zone
 - [slow-servers-in-two-releases](reports/slow-servers-in-two-releases.md): Slow and dead servers in 0.1.0 and 0.2.0
+- [snapshot-figures](reports/snapshot-figures.md): What snapshots and clones cost, on an idle machine
 - [snapshots-under-faults](reports/snapshots-under-faults.md): Snapshots, clones and exclusions under faults
 - [store-real-size](reports/store-real-size.md): The store at real size
 - [where-the-time-goes](reports/where-the-time-goes.md): Where the time goes in the full zone
@@ -200,6 +214,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [failed-durable-write](bugs/failed-durable-write.md): A failed flush was retried as part of a durable write
 - [failed-link-during-delegated-change](bugs/failed-link-during-delegated-change.md): A failed link stalled reads for 20 s, and evicted a healthy server
 - [false-data-loss-report](bugs/false-data-loss-report.md): `status` reported intact blocks as lost
+- [false-loss-after-a-rebuild](bugs/false-loss-after-a-rebuild.md): The first change after a rebuild reported a loss that had not happened
 - [faulty-source-blamed-joiners](bugs/faulty-source-blamed-joiners.md): Draining a cut-off server held down the healthy ones
 - [fence-across-rollback](bugs/fence-across-rollback.md): A rollback that removed a fence
 - [fence-of-a-missing-gateway](bugs/fence-of-a-missing-gateway.md): A fence that only a missing gateway knew
@@ -347,6 +362,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [skipped-activation](bugs/skipped-activation.md): A head that was emptied for an epoch that never served
 - [slow-restart-of-a-store-that-looks-full](bugs/slow-restart-of-a-store-that-looks-full.md): A store that looked full took 24 s to restart
 - [slow-source](bugs/slow-source.md): A copy from saturated disks made almost no progress
+- [snapshots-after-a-rollback](bugs/snapshots-after-a-rollback.md): A rollback brought back a deleted snapshot with older blocks, and discarded others in silence
 - [spec-missed-by-rebuild](bugs/spec-missed-by-rebuild.md): A forced rebuild shrank a volume for good
 - [spread-tombstone](bugs/spread-tombstone.md): A merged tombstone that spread over written blocks
 - [stalled-volumes-on-full-servers](bugs/stalled-volumes-on-full-servers.md): Stalled volumes blocked the overwrites of healthy chains

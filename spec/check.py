@@ -77,6 +77,7 @@ class LeaseBounds:
     server_count: int = 3
     max_epoch: int = 2
     max_restarts: int = 0
+    has_chain_read: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -97,6 +98,7 @@ AnyBounds = (
 )
 EXCLUDED_OLD_DISK_BOUNDS = ExclusionBounds(max_restarts=1, has_old_disk=1)
 LATE_EXCLUSION_BOUNDS = ExclusionBounds(server_count=4, max_epoch_before_exclusion=2)
+CHAIN_READ_BOUNDS = LeaseBounds(server_count=4, max_epoch=3, has_chain_read=1)
 STANDBY_BOUNDS = Bounds(max_standby_changes=1)
 ROLLBACK_BOUNDS = Bounds(initial_members=0b11, max_disk_faults=1, max_rollbacks=1)
 SKIPPED_EPOCH_BOUNDS = Bounds(
@@ -130,6 +132,7 @@ FAST_BOUNDS: list[AnyBounds] = [
     Bounds(max_epoch=2, max_restarts=1, max_standby_changes=1),
     Bounds(server_count=4, initial_members=0b11, max_epoch=2, max_standby_changes=1),
     LeaseBounds(max_restarts=1),
+    CHAIN_READ_BOUNDS,
     ROLLBACK_BOUNDS,
     SKIPPED_EPOCH_BOUNDS,
     TWO_DISK_BOUNDS,
@@ -204,6 +207,7 @@ MISTAKES: dict[str, AnyBounds] = {
     "UNKNOWN_CLIENT_IS_NEW": OPERATOR_BOUNDS,
     "ROLLBACK_STOPS_NOBODY": OWNER_ROLLBACK_BOUNDS,
     "ROLLBACK_UNDOES_ATTACH": OWNER_ROLLBACK_BOUNDS,
+    "CHAIN_READ_SKIPS_MEMBER": CHAIN_READ_BOUNDS,
     "CLIENT_ACCEPTS_REVOKED_REPLY": LeaseBounds(),
     "LEASE_SHARED_BETWEEN_GATEWAYS": LeaseBounds(),
     "LEASE_SURVIVES_GATEWAY_RESTART": LeaseBounds(),

@@ -9,6 +9,7 @@
  * - A lease expires in one step for both servers; a reader's own margin only ends it earlier.
  * - Reads are not steps: the monitor checks every reader and client that could complete one. A
  *   reply that is delayed was current when it was sent.
+ * - A read that follows the chain needs no lease, and each of its hops is a step.
  * - A client learns an epoch at any time, and a restarted one may learn an outdated epoch.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
@@ -211,6 +212,31 @@ end:
   od
 }
 
+/* One read visits the members of its epoch, the reader last. Its data is fetched later still. */
+proctype chain_read() {
+  byte epoch, start_version;
+  byte position = SERVER_COUNT - 1;
+  atomic {
+    select(epoch : 1 .. active_epoch);
+    start_version = acknowledged_version
+  }
+end:
+  do
+  :: d_step { position != READER && servers[position].epoch == epoch -> position-- }
+  :: d_step {
+       position != READER && servers[READER].epoch == epoch &&
+       !CONTAINS(servers[READER].members, position) -> position--
+     }
+#ifdef MISTAKE_CHAIN_READ_SKIPS_MEMBER
+  :: d_step { position > 1 -> position = 1 }
+#endif
+  :: d_step {
+       position == READER && servers[READER].epoch == epoch ->
+       assert(servers[READER].version >= start_version)
+     }
+  od
+}
+
 init {
   byte index;
   atomic {
@@ -221,7 +247,13 @@ init {
       servers[index].members = ALL_SERVERS;
       run server(index)
     }
+#if HAS_CHAIN_READ
+    client_epochs[0] = 0;
+    client_epochs[1] = 0;
+    run chain_read();
+#else
     FOR_CLIENTS(index) { run client(index) }
+#endif
     run coordinator();
     run monitor()
   }

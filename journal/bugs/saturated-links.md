@@ -41,13 +41,47 @@ for as long as it keeps up with the others' work.
 
 **Tests.** `test_saturated_link.py`, `sim/cluster/saturated_link_test.cc`, and the large writes of `RequestWindowTest`.
 
+## The servers' case failed in 5% of the runs
+
+The limit of `test_no_write_starves[storage]` is 12.08 s, and in order a write takes 4 s. Each write's start time, and `ss` every 2 s, showed two causes.
+
+1. **A first write crosses the servers' queue three times:** for the acquisition, for space credit, and for its data. Volumes that started a few milliseconds earlier have filled that queue with
+   their whole windows. The longest write began at 0 s in 11 of 21 runs, including the one that failed. With CUBIC, which is Debian's default, every run failed that way.
+2. **BBR, this machine's default, starves a connection.** One of three got under 1 MB/s of 12.5 for 8 s, twice with a window of 4 packets, and a write in mid-run took 11.1 s.
+
+| Variant | Runs | Longest write, s |
+|---|---|---|
+| Unchanged, BBR | 21 | 7.5 to 12.5, median 8.9 |
+| Unchanged, CUBIC | 3 | 12.8 to 16.3 |
+| A credit that steers the latency to 250 ms, BBR | 3 | 8.7 to 10.0 |
+| The same to 200 ms, CUBIC | 3 | 9.5 to 11.3 |
+| The same to 100, 250 and 1,000 ms, CUBIC, first 15 s | 3, 3, 6 | 7.4 to 8.4; 8.4 to 8.9; 9.7 to 12.7 |
+| A volume pauses while it overtakes an older message of its gateway thread, BBR | 3 | 14.0 to 16.3 |
+| One fragment in flight after a latency of 250 ms, CUBIC; 6 runs are of the first 18 s | 9 | 6.9 to 10.6 |
+| The same, except for requests that have waited 2 s | 15 | 7.4 to 10.2, median 8.3 |
+| The same at 4 s, and a volume starts with one fragment; first 13 s | 9 | 6.2 to 8.3 |
+| **The same at 3 s, without that start (kept)** | 21 | **6.3 to 9.1, median 7.3** |
+
+As a multiple of the 4 s in order, that is 1.9 to 3.1 before and 1.6 to 2.3 after, with a limit of 3. The last row is the unchanged test at a load average of 120 to 330, and the others are a copy with tracing at about 100.
+Six more runs are left out, three unchanged and three of the third row, because the machine stopped the test's client for seconds. The kept rule was not run with BBR, which a node without root keeps on a host that allows nothing else.
+
+**Wrong guesses.**
+
+- That a credit which follows latency would help. It shrinks the windows of exactly those volumes whose connection TCP already starves: one took 9.7 s beside another at 4.5 s on the same connection. All windows must be equal.
+- That the gateway could restore the order of arrival. A thread that holds its volumes gives the link to the other three threads, and a held write then pays for the hold and for a slow round trip.
+- That one fragment at a time would be enough. A burst of four then waits for the initial queue and for three more round trips, hence the exemption.
+
+In one short run of the 2 s variant, a server left its chains after 12 s. Its logs were not kept, and the cause is unknown. None of 53 other traced runs with CUBIC and one fragment showed it.
+
 ## Remaining
 
-TCP shares a link unequally among connections, by 5 to 9 times here, and only a fair queue would change that. The
-gateway's case of `test_saturated_link.py` therefore still misses its limit. At 25 Mbit/s, one record can take over a second
+The gateway's case took 4.5 to 11.0 s in six runs, and stays an allowed failure because that is near its limit.
+
+TCP still shares a link unequally among connections, by 2 to 1 with CUBIC, and a first write still crosses the queue three times. A queue for each volume in front of each connection, with `TCP_NOTSENT_LOWAT`, would
+let the two small messages pass. A guest with a deep queue has only requests that are older than 3 s, so it fills its window as before unless a light volume turns its credit on.
+
+At 25 Mbit/s, one record can take over a second
 on its connection, which counts as silence, so servers can still leave chains.
 Four later runs of 40 to 60 s at that rate did not repeat it, and neither did a simulated link on which each
 record takes 4 s. At 5 Mbit/s volumes lost their health after 12 s, and at 1 Mbit/s after 4 s, which `test_saturated_link.py` has as an expected
 failure. No fix was tried: a longer timeout would delay the detection of every hung server.
-
-The servers' case also exceeds its limit of 12.08 s now and then: 1 of 26 runs on `ea31581`, and 2 of 36 later, with a median of 9.0 s for both. The test is unchanged.

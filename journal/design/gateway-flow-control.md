@@ -1,5 +1,7 @@
 # Large writes beside a quiet volume
 
+The marks and pauses of this entry were replaced by a [credit for each volume](fair-sharing.md).
+
 ## Problem
 
 The gateway first allowed each volume 4 MiB in flight. Eight sequential writers then keep 32 MiB in

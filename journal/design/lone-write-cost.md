@@ -120,3 +120,55 @@ throughput, so a batch of more than four records is always forwarded at once.
 | Fewer heartbeats and pings | Heartbeats are 0.02 packets per write at the zone's rate, and only stalled chains ping |
 
 The remaining CPU profile is as flat as before: 12% in waking up, and no function of Catena above 1%.
+
+## Counting messages and timers
+
+A throwaway build of `722d3f77` counted each message by type, each `sendmsg` and each timer, in `bench/lone_write.py --servers 30` on a busy machine.
+The servers chose cut-through on the disk, and forwarding after the sync on tmpfs.
+
+| Per write | Floor | On disk | On tmpfs |
+|---|---|---|---|
+| Request, two appends, reply | 4 | 4 | 4 |
+| Progress | 0, or 2 with parallel syncs | 1.86 | 0 |
+| Urgent commits | 0 | 0.59 | 0.71 |
+| Delayed commits that found no packet to share | 0 | 0.08 | 0.07 |
+| Probes and heartbeats | 0 | 0.31 | 0.21 |
+| TCP's bare acknowledgments | 2 | 3.2 | 2.5 |
+| Server wake-ups | 3, or 6 with a disk | 7.0 | 4.3 |
+| of which by timers | 0 | 0.59 | 1.00 |
+
+**The floor with a disk.** Three servers must each receive the block, and each must say afterwards that it is durable. Four messages do both only if
+the syncs are in series. Each sync in parallel costs one more message, whoever receives it. A server wakes for its record and for its disk, so a write
+that shares nothing needs six wake-ups. So six packets, four wake-ups and a lower latency exclude each other on a disk that is slower than the network.
+
+### Credit that follows the rate
+
+The urgent commits were a surprise. A store of 1 GiB has a standing credit of five blocks, and one of 512 MiB, as in the full zone's tests, of two. The head asked for a prompt
+commit at half of the credit, but for more credit only when a write had to wait, which the prompt commit prevented. Now credit that runs low twice within a second is
+doubled, up to 64 blocks. The demand travels with the record, so it costs no message, and it is returned after an idle second as before.
+
+| This change alone, one run each | Writes with a prompt commit | Packets | Server wake-ups | Server CPU, µs |
+|---|---|---|---|---|
+| 1 GiB on tmpfs | 32% to 3% | 7.65 to 7.05 | 4.28 to 3.83 | 727 to 686 |
+| 512 MiB on tmpfs | | 8.23 to 7.11 | 4.53 to 3.86 | 763 to 694 |
+| 1 GiB on disk | 23% to 3% | 10.19 to 9.78 | 6.69 to 6.64 | 1,079 to 1,029 |
+
+A store above about 13 GiB has a standing credit of 64 blocks, and gains nothing. The price is credit that an active volume holds, so it does not grow while the head's
+store is short of space or a member is full.
+
+### Timers
+
+Nearly all timer wake-ups were the tick of `PeerMonitor`, every 10 ms on a fast zone, whether or not a probe was pending. It now sleeps while nothing is.
+Slack for all timers would have merged them with other wake-ups, but the monitor counts a late tick as time in which it did not run, so it was not built.
+
+### What remains
+
+- **Acknowledgments, 2.4 packets.** Only 0.7 come from TCP's timer. Linux acknowledges every second segment at once, and the ring sends in one direction on each of its four connections.
+  Linux also leaves the delaying mode when that timer fires. Entering it again 50 ms after each read gave 6.96 packets instead of 7.19, for a system call per read, and
+  would give less on the full zone's sparser links, so it was dropped. With an MTU of 1,500 every record is acknowledged at once anyway. Only datagrams would remove them.
+- **Progress, 1.8 packets and 0.8 acknowledgments.** Forwarding after the sync on the disk gave 6.93 packets, 5.5 wake-ups and 908 µs, against 9.78, 6.6 and 1,029. But its p50 and p99 were
+  1.7 times as high, so the policy is unchanged.
+- **CPU time.** On disk, 29% of the samples are in sleeping and waking, and 11% in io_uring's workers, which the benchmark's sparse files need. On tmpfs, sending takes 26%, and
+  Catena's own handling of messages, records and commits about 20%, with no function above 1%. Removing all of that would not halve it.
+- **Disk requests, about 3 for each record.** A lone record is one durable write. This machine's ext4 has no journal, and so adds [the inode](disk-io.md#inode-writes) to each, and
+  the allocation's blocks for a sparse file. A process cannot avoid that.

@@ -76,7 +76,17 @@ accepts only lines with that flag. That the first failure was this line is infer
 
 The last check showed that a refusal named no parameter, so the kernel blamed byte 0 of the command. It now names the subsystem NQN.
 
-Nobody had the specification's text here. The layouts were written from memory, and checked against a real kernel, nvme-cli and the receive path of the Linux driver's source.
+## A second reading
+
+Only the opening pages of the specifications were available. A reader (a model) who had not written the target compared it with `libnvme` 1.3's header, the Linux driver's
+source, and the specifications as remembered. A program printed the header's 39 offsets of Identify fields and 17 status codes, and all equal ours.
+
+| Finding | Result |
+|---|---|
+| Newer kernels stop reconnecting after a Connect with "do not retry", and fail the held requests. Linux 6.1, which the tests run, ignores that bit | Every refusal was traced. One is final only if a confirmed leader does not know the volume, the record lacks the export, or the parameters are wrong. A fault gives "controller busy" without the bit. The manual had described only 6.1 |
+| Identify answered for any command set, a log page took an unaligned offset, and 65,536 queues were accepted as a request | Refused now |
+| A host's PDU alignment other than 0 is refused; arbitration, power, temperature, error recovery, atomicity and host identifier features are missing; a termination request omits the faulty header | Left. Linux uses none of them, and the manual says so |
+| The keep-alive expires 30 s later than the host's timeout | Intended. A resent write is ordered by the replacement of the controller, not by that timer |
 
 ## Speed
 

@@ -1,6 +1,6 @@
 # Pacing rejoins and resumed volumes
 
-The pacer of resumed volumes has since been replaced ([backlog-drain.md](backlog-drain.md)).
+The pacer of resumed volumes has since been replaced ([backlog-drain.md](backlog-drain.md)), and so has the latency controller of rejoins ([rejoin-cost.md](rejoin-cost.md)).
 
 ## Problem
 

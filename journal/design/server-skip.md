@@ -33,8 +33,19 @@ and may be automatic. With two, a loss needs two disks that were both copied aft
 - Skipping a running server erased the blockers of its volumes, so the report omitted volumes that still waited.
 - The first system test named two fixed servers. Placement had put them into the same chains, so no volume had only one of them.
 
-## Not built
+## A skipped replica that returns with lost writes
 
-A skipped replica that returns with a committed write which the volume has discarded is reported as a loss, and then emptied when it
-rejoins, like every divergent replica. Keeping it needs a replica that the scheduler neither reuses nor deletes, a command that releases
-it, and another server for the third copy, which a zone of three does not have.
+The first version reported the loss, and then emptied that replica when it rejoined, like every divergent one. It thus destroyed the only copy of acknowledged
+writes without an operator's command. If the server had been away for longer than `replace_delay`, a waiting delete order did the same.
+
+| Question | Options | Choice |
+|---|---|---|
+| What marks the replica | A flag of its retained entry, set when the loss is reported; a rule over the scheduler's model | The rule: it is no member, and its discarding rollback is later than the last accepted loss. A flag needs a report to be set, and a server that returns during the rollback's own change has sent its status too early. It also misses a replica that has no entry, after a rebuild |
+| Where it is enforced | The replica refuses a Prepare; the scheduler never asks | The scheduler, with the existing withdrawal of outdated delete orders. A refusing replica would fail one chain change after another |
+| The release | A new command; `volume confirm --accept-loss` | The second, which already means "continue from this member and give up the rest". It sets one bit of the recorded loss |
+| The way to the data | Remove the servers of the other replicas, as salvage required; `salvage --server` | The option. Removing a server affects all of its volumes |
+
+A zone of three servers stays at two copies until the operator decides. A *member* whose current disk returns after the chain ran on old copies is still emptied: the chain
+cannot change without it, and that case needs three broken disks or two and a blank one.
+
+The tests are `PreservedReplicaTest.*` and `test_skipped_replica_with_lost_writes_is_preserved_for_the_operator`.

@@ -53,6 +53,8 @@ Eight mistakes are caught within 150 seeds. Two others passed 1,500 seeds, and a
 
 ## Weaknesses
 
+The first and the third were removed later: see [the rollback](../bugs/snapshots-after-a-rollback.md) and [the checks](../reports/damage-with-snapshots-and-clones.md).
+
 - A retained replica that was backfilled past a deletion, and is then salvaged, keeps a snapshot that the log had deleted, and that may
   have older blocks. The live volume of such a replica has always had that property.
 - A damaged retained replica cannot be repaired from a source with a newer table until it rejoins.

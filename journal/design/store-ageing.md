@@ -106,7 +106,7 @@ the rate of random 4 KiB reads: 385 MiB/s at 90% full on the busy machine. Large
 ## Result
 
 The target of half the empty store's throughput at 90% full is **missed** for a single saturated store
-on this disk; [the manual](../../docs/performance.md#an-aged-store) has the figures. With 14% of the blocks
+on this disk; [the manual](../reports/figures-of-earlier-releases.md#an-aged-store) has the figures. With 14% of the blocks
 free, a released block has a free neighbour about a third of the time, which bounds any policy that
 moves no data at about 0.67 requests per block for uniform overwrites. Large writes suffer most, since
 they too are split into holes. The median of lone writes hardly changes, because they are acknowledged

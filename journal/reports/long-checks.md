@@ -1,16 +1,32 @@
 # Results of the checks that `make test` does not run
 
-A result holds for the commit that it names.
+A result holds for the commit that it names. No single commit has had all of them. A million seeds now take about 60 core-hours, and have not been run.
+
+## For 0.3.0
+
+After `0e96ade0`, the product changed only by the timeout of a starved host in a mass verdict.
 
 | Run | Commit | Result |
 |---|---|---|
-| Seeds 11,080,001 to 11,150,000; a million take about 20 core-hours | `f965271` | Seed 11,109,275 fails: a read gets `EIO` for a block that is unreadable on every member. The check probably [counts an outdated copy](../bugs/unexpected-eio-beside-an-outdated-copy.md) as intact |
+| The simulator's 62 mutations, with up to 20,000 seeds | `0e96ade0` | 56 caught when this was written, and 5 unfinished. **`exclusion_is_not_awaited` was missed.** `new_leader_resumes_proposal` had stopped compiling, which `--match-only` cannot see; it was repaired and caught |
+| The store's 27 mutations | `0e96ade0` | All caught |
+| `spec/check.py --full` | `0e96ade0` | No violation in the 21 of 22 searches that had ended, with up to 28 million states, and every seeded mistake found. The last was unfinished |
+| ThreadSanitizer | `0e96ade0` | No report in 25 of the 26 unit test programs. The store's, and the system tests after it, were unfinished |
+| AddressSanitizer and UndefinedBehaviorSanitizer | `722d3f77` | No report in the unit tests, the scripted simulations, and 68 system tests of NVMe, snapshots and tenants. The random seeds were stopped |
+
+On a machine that also compiles, the store's unit tests take 18 minutes under AddressSanitizer, and over 30 under ThreadSanitizer. Start the sanitizers first.
+
+## Earlier
+
+| Run | Commit | Result |
+|---|---|---|
+| Seeds 11,080,001 to 11,150,000 | `f965271` | Seed 11,109,275 fails: a read gets `EIO` for a block that is unreadable on every member. The check probably [counts an outdated copy](../bugs/unexpected-eio-beside-an-outdated-copy.md) as intact |
 | 34 mutations, with up to 20,000 seeds | `39707b4` | 33 caught, the last by seed 5,386. `lag_without_comparison` was missed while it removed only one of the two comparisons |
 | That mutation in its present form, and `delete_order_ignores_damage` | `bbe545e` | Both caught, by seeds 187 and 173 |
 
 `spec/check.py --full` found no violation at commit `4c0fc1b`, with up to 28 million states.
 
-`make test-asan` last ran on commit
-`39707b4` and had no report; one test exceeded its limit of memory. The audit's `pace_rejoins` had no report on that program either. `make test-tsan` last ran on
+`make test-asan` ran on commit
+`39707b4` and had no report; one test exceeded its limit of memory. The audit's `pace_rejoins` had no report on that program either. `make test-tsan` ran on
 `80f0322`, without the store's unit tests, and had no report; two cases exceeded their limit of memory, and
 one test failed by a [bug that is fixed since](../bugs/commits-during-a-checkpoint.md).

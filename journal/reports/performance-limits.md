@@ -1,6 +1,6 @@
 # What bounds the missed targets
 
-The headings give the ratios of [the performance page](../../docs/performance.md). The text keeps the figures of the
+The headings give the ratios of [the figures of 0.1.0](figures-of-earlier-releases.md#targets). The text keeps the figures of the
 run in which each bound was found. Six servers share one virtual
 disk with a single queue, so most bounds below are that disk's, and would differ with a disk per server.
 

@@ -68,7 +68,7 @@ The first two options, without a new format version. The entry cache was not bui
 These are single runs with 256 writes in flight and `--skip-data`. The write requests stayed at 0.58 to 0.59, so a
 uniform write went from 1.25 disk requests to 0.59.
 
-With real data and 4 GiB ([the command](../../docs/performance.md#a-block-map-larger-than-its-cache)), `3b89860` and
+With real data and 4 GiB ([the command](figures-of-earlier-releases.md#a-block-map-larger-than-its-cache)), `3b89860` and
 `bad9921` ran alternately on a machine without other work. Its host withheld CPU time in the last three of the six runs.
 
 | Run | Commit | CPU time withheld, s | Uniform writes/s | Zipf writes/s | p99 at 20,000 writes/s, ms |

@@ -148,3 +148,41 @@ backlog when they were stopped, 24 s after the step began. What saturates is the
 | p99 through the fault | 4.9x | Nothing moves during an outage, and the heal adds load to machines that are saturated | Untouched p99 of 10 s in the heal |
 | Resume | 11x, at the p99 | A verdict must wait out this network's own pauses, and the leader still handles every changed chain | Bare round trip p99 of 175 ms; the leader's thread 76 to 95% busy for 4 s |
 | Three copies | 3.6x | The rate of rejoins stays near its floor, because the zone's latency is never within 10% of its baseline for long (a guess from the rule) | About 1,200 rejoins a second, and at most 8% of the budget |
+
+## Commit `f3d7ee41`: 60 servers at the peak rate, and 900 at a lower one
+
+The full zone was not run again; [the reason](promise-3-on-separate-machines.md#does-the-result-hold-with-900-servers) is with the questions. [performance.md](../../docs/performance.md#a-full-zone) describes the two zones, which ran side by side with
+default settings. This is the 90 s cut on the first set of machines, one run. The limit of a write is the bare relay between machines outside the cut; it was not replayed at a guest's depth.
+
+| Milliseconds: p50, p90, p99 | Measured | Relay | Ratio of the p99 |
+|---|---|---|---|
+| 60 servers: write before the cut | 9.0, 23, 61 | 6.3, 10, 17 | 3.6x |
+| From the cut to the end of the heal | 7.5, 19, 78 | 6.1, 10, 20 | 4.0x |
+| 900 servers: write before the cut | 13, 40, 357 | 11, 30, 160 | 2.2x |
+| From the cut to the end of the heal | 11, 42, 881 | 10, 32, 414 | 2.1x |
+
+| Phase | Half had finished | 90% | The last | Limit, and how it is counted | Why the last were last |
+|---|---|---|---|---|---|
+| 60 servers: create and prefill, 4 clients | 7.9 s | 8.4 s | 8.6 s | Not measured; 0.2.1 took 4.9 s | All alike |
+| Resume: the stalls of 2,004 volumes | 0.51 s | 0.62 s | 0.71 s; 16 volumes 91 s | 0.28 s: detection in 250 ms, and four relays | The 16 had no current copy outside the cut |
+| Catch-up of 6 returning machines | 12 s | 36 s | 58 s | 7 s: 1.7 GiB at the zone's best second, 1.6% of 20 GiB/s, after 2 s to reconnect | Their servers were evicted again as slow |
+| 900 servers: create and prefill, 8 clients | 42 s | 46 s | 52 s | Not measured; 0.2.1 took 27 s | The last lost the most CPU time to other tenants |
+| Resume: the stalls of 24,184 volumes | 0.97 s | 1.6 s | p99 2.6 s; 5.8 s | 0.29 s | The cut took up to 0.8 s to spread, and the exclusion began 1.5 s after its start. The slowest were not examined |
+| Catch-up of 18 returning machines | 20 s | 21 s | 21 s | 13 s: 4.7 GiB at the best second, 2.2% of 20 GiB/s, after 2 s | All waited alike: 6 s to reconnect and be readmitted, then for the leader's thread |
+
+| Share of a machine's cores: before the cut; in the heal | Storage, 60 servers | Storage, 900 servers | Client, 900 servers |
+|---|---|---|---|
+| Computing: Catena in user space | 7%; 8% | 11%; 15% | 7%; 9%, and 4% for the generator |
+| Sending, polling and disk requests: Catena in the kernel | 11%; 11% | 8%; 9% | 14%; 14% |
+| Sending: the tunnel | 9%; 10% | 11%; 11% | 6%; 6% |
+| Kernel threads, and the machine's own services | 23%; 23% | 24%; 24% | 12%; 12% |
+| Withheld by the host: mean, and worst before the cut | 9%; 9%, worst 41% | 9%; 8%, worst 52% | 18%; 14%, worst 43% |
+| Idle, in which the disk of a storage machine had a request 35 to 41% of the time | 40%; 39% | 39%; 34% | 40%; 39% |
+
+A sync took a mean of 1.4 ms in the small zone and 3.0 ms in the large one. The typical write is within 1.2 to 1.4 times the relay, so it mostly waits for the network.
+
+| What now stands in the way of twice the limit | Obstacle | Measurement |
+|---|---|---|
+| Fault-free p99, 2.2 to 3.6x | A guest's queue behind a paused machine, and evictions that come after the pause | [61 evictions in seven minutes](promise-3-on-separate-machines.md#evictions-for-single-pauses) |
+| Resume, 1.8x and 3.3x at the median | The verdict waits out the network's own pauses, which are longer in a large zone | Round trip p99 of 11 and 60 ms |
+| Catch-up, 1.7x and 1.5x at the median | With 900 servers, the leader's thread; in the tail, evictions | 62 to 99% busy for 18 s, at about 3,000 rejoins a second, against 18 to 37% with 60 servers |

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/assign_or_return.h"
 #include "base/probe.h"
 #include "chain/metadata.pb.h"
 #include "chain/range_map.h"
@@ -21,19 +22,6 @@ void add_blocks(IntervalSet& blocks, const IntervalSet& other) {
   for (const Interval interval : other.get_intervals()) {
     blocks.add(interval);
   }
-}
-
-// Returns the blocks that are among `layer_blocks` in any layer; see read_disks.
-IntervalSet join_layers(const IntervalSet& layer_blocks) {
-  IntervalSet blocks;
-  for (std::uint64_t offset = 0; layer_blocks.overlaps({offset, UINT64_MAX});
-       offset += kMaxVolumeBlockCount) {
-    const IntervalSet layer = layer_blocks.intersect({{offset, offset + kMaxVolumeBlockCount}});
-    for (const Interval interval : layer.get_intervals()) {
-      blocks.add({interval.begin - offset, interval.end - offset});
-    }
-  }
-  return blocks;
 }
 
 // Returns the unreadable blocks of each full replica on `snapshot`.
@@ -58,8 +46,6 @@ BlocksByVolume find_unreadable_blocks(Cluster& cluster, NodeId server, DiskImage
                                          metadata.prepared_epoch() == 0) {
       continue;  // A move may have started. Its replica has no gap until it has prepared.
     }
-    IntervalSet& lost_blocks = blocks[replica.volume];
-    std::uint64_t offset = 0;
     for (const LogIndex view_index : replica.layout.list_views()) {
       std::optional<RangeMap> map;
       load_range_map(*store->value(), replica.volume, {0, kMaxVolumeBlockCount},
@@ -67,10 +53,7 @@ BlocksByVolume find_unreadable_blocks(Cluster& cluster, NodeId server, DiskImage
                      {replica.layout.get_layer_versions(view_index), replica.layout.index});
       require(world.run_until([&] { return map.has_value(); }, kLivenessTimeout),
               "liveness: a scan of {} did not finish", server);
-      for (const Extent& extent : map->list_lost_extents()) {
-        lost_blocks.add({offset + extent.first_block, offset + extent.get_range().end});
-      }
-      offset += kMaxVolumeBlockCount;
+      blocks[replica.volume].push_back(select_blocks(map->extents, ExtentKind::kLost));
     }
   }
   loop.stop();
@@ -85,19 +68,41 @@ IntervalSet decode_ranges(const google::protobuf::RepeatedPtrField<admin::ByteRa
   return blocks;
 }
 
+// Returns null for a volume of the clones.
+VolumeChecker* find_checker(Workload& workload, VolumeId volume) {
+  const auto guest = std::ranges::find(workload.get_guests(), volume,
+                                       [](Guest& other) { return other.get_volume().id; });
+  return guest == workload.get_guests().end() ? nullptr : &guest->get_volume().checker;
+}
+
+// Returns the blocks that may be lost in some view.
+IntervalSet find_allowed_blocks(Cluster& cluster, VolumeId volume, const VolumeChecker* checker) {
+  const DamageMonitor& monitor = cluster.get_monitor().damage_monitor.value();
+  const LogModel& model = cluster.get_monitor().get_model(volume);
+  IntervalSet blocks = checker != nullptr
+                           ? checker->get_lost_blocks()
+                           : monitor.find_lost_blocks(volume, kLiveView, model.get_live_blocks());
+  for (const auto& [id, snapshot] : model.get_snapshots()) {
+    if (!snapshot.is_deleted) {
+      add_blocks(blocks, monitor.find_lost_blocks(volume, snapshot.index, snapshot.blocks));
+    }
+  }
+  return blocks;
+}
+
 // Returns an error unless every member of the volume has, and reports, the same unreadable blocks.
-Status check_volume(Cluster& cluster, const GuestVolume& volume,
+Status check_volume(Cluster& cluster, const std::string& name, const VolumeChecker* checker,
                     const std::map<NodeId, BlocksByVolume>& disks) {
-  const VolumeChecker& checker = volume.checker;
-  IntervalSet allowed_blocks = checker.get_lost_blocks();
-  add_blocks(allowed_blocks, volume.frozen_lost_blocks);
-  const admin::VolumeInfo info =
+  CATENA_ASSIGN_OR_RETURN(
+      const admin::Response response,
       execute_admin_request(
-          cluster, parse_admin_request(fmt::format("show_volume {{ name: '{}' }}", volume.name)))
-          .value()
-          .volume();
+          cluster, parse_admin_request(fmt::format("show_volume {{ name: '{}' }}", name))));
+  const admin::VolumeInfo& info = response.volume();
+  const IntervalSet allowed_blocks = find_allowed_blocks(cluster, info.id(), checker);
   // A lost page also covers the blocks by which the volume has grown, which no guest uses.
-  const IntervalSet all_blocks{{0, checker.get_sector_count() * kSectorSize / kBlockSize}};
+  const IntervalSet all_blocks{
+      {0, (checker != nullptr ? checker->get_sector_count() * kSectorSize : info.size_bytes()) /
+              kBlockSize}};
   const IntervalSet reported_blocks = decode_ranges(info.lost_ranges()).intersect(all_blocks);
   for (const proto::Member& member :
        cluster.get_metadata().find_volume(info.id())->volume().members()) {
@@ -107,8 +112,8 @@ Status check_volume(Cluster& cluster, const GuestVolume& volume,
                                    : all_blocks;
     if (blocks != reported_blocks || blocks.intersect(allowed_blocks) != blocks) {
       return make_error(ErrorCode::kCorruption,
-                        "{} on {} has {} unreadable blocks; {} are reported and {} allowed",
-                        checker.get_name(), NodeId{member.server()}, blocks.count_values(),
+                        "{} on {} has {} unreadable blocks; {} are reported and {} allowed", name,
+                        NodeId{member.server()}, blocks.count_values(),
                         reported_blocks.count_values(), allowed_blocks.count_values());
     }
   }
@@ -116,34 +121,23 @@ Status check_volume(Cluster& cluster, const GuestVolume& volume,
   return {};
 }
 
-// Returns the blocks that no full replica has, apart from that on `excluded_server`.
-IntervalSet find_lost_blocks(VolumeId volume, const std::map<NodeId, BlocksByVolume>& disks,
-                             NodeId excluded_server = NodeId::kNone) {
-  IntervalSet blocks{{0, (kMaxSnapshotCount + 1) * kMaxVolumeBlockCount}};
-  for (const auto& [server, disk] : disks) {
-    if (server != excluded_server && disk.contains(volume)) {
-      blocks = blocks.intersect(disk.at(volume));
-    }
-  }
-  return blocks;
-}
-
-// Returns by server the blocks that are intact only on a replica that a move may delete.
-std::map<NodeId, IntervalSet> find_surplus_blocks(const proto::Volume& record,
-                                                  const std::map<NodeId, BlocksByVolume>& disks) {
-  const VolumeId volume = record.spec().id();
-  std::map<NodeId, IntervalSet> surplus_blocks;
+DamageMonitor::Damage describe_damage(const proto::Volume& record,
+                                      const std::map<NodeId, BlocksByVolume>& disks) {
   // A former member may rejoin without a copy of its blocks, and so replace any member.
   const bool has_surplus = std::cmp_greater(
       record.members_size() + record.retained_size() + record.delete_orders_size(), kCopyCount);
+  DamageMonitor::Damage damage;
   for (const auto& [server, disk] : disks) {
+    if (!disk.contains(record.spec().id())) {
+      continue;
+    }
+    damage.unreadable_blocks[server] = disk.at(record.spec().id());
     if (has_surplus || std::ranges::count(record.members(), std::to_underlying(server),
                                           &proto::Member::server) == 0) {
-      surplus_blocks[server] = find_lost_blocks(volume, disks, server);
-      surplus_blocks[server].remove_all(find_lost_blocks(volume, disks));
+      damage.surplus_servers.insert(server);
     }
   }
-  return surplus_blocks;
+  return damage;
 }
 
 }  // namespace
@@ -187,27 +181,12 @@ void damage_servers(Cluster& cluster, Workload& workload) {
   }
   const std::map<NodeId, BlocksByVolume> disks = read_disks(cluster);
   std::set<NodeId> ordered_servers;
-  for (Guest& guest : workload.get_guests()) {
-    VolumeChecker& checker = guest.get_volume().checker;
-    const VolumeId volume = guest.get_volume().id;
-    const IntervalSet all_blocks{{0, checker.get_sector_count() * kSectorSize / kBlockSize}};
-    IntervalSet blocks = find_lost_blocks(volume, disks);
-    if (const proto::VolumeRecord* record = cluster.get_metadata().find_volume(volume)) {
-      const auto surplus_blocks = find_surplus_blocks(record->volume(), disks);
-      for (const auto& [server, surplus] : surplus_blocks) {
-        add_blocks(blocks, surplus);
-      }
-      // The servers report damage without its layer, so the monitor could not follow it.
-      if (cluster.get_monitor().get_model(volume).has_snapshots()) {
-        guest.get_volume().frozen_lost_blocks = join_layers(blocks);
-      } else {
-        monitor.add_volume(volume, checker, surplus_blocks);
-      }
-      for (const proto::DeleteOrder& order : record->volume().delete_orders()) {
-        ordered_servers.insert(NodeId{order.server()});
-      }
+  for (const auto& [volume, record] : cluster.get_metadata().get_volumes()) {
+    monitor.add_volume(volume, cluster.get_monitor().get_model(volume),
+                       find_checker(workload, volume), describe_damage(record.volume(), disks));
+    for (const proto::DeleteOrder& order : record.volume().delete_orders()) {
+      ordered_servers.insert(NodeId{order.server()});
     }
-    checker.set_lost_blocks(join_layers(blocks).intersect(all_blocks));
   }
   for (const NodeId id : servers) {
     if (!ordered_servers.contains(id) || random.draw_chance(0.3)) {
@@ -219,14 +198,14 @@ void damage_servers(Cluster& cluster, Workload& workload) {
 void check_reported_damage(Cluster& cluster, Workload& workload) {
   scrub_until(cluster, [&]() -> Status {
     const std::map<NodeId, BlocksByVolume> disks = read_disks(cluster);
-    for (Guest& guest : workload.get_guests()) {
-      if (!is_deleted(guest)) {
-        CATENA_RETURN_IF_ERROR(check_volume(cluster, guest.get_volume(), disks));
-      }
+    // The map may change while a request runs.
+    const auto& names = cluster.get_metadata().get_volume_names();
+    for (const auto& [name, id] : std::map<std::string, VolumeId>(names.begin(), names.end())) {
+      CATENA_RETURN_IF_ERROR(check_volume(cluster, name, find_checker(workload, id), disks));
     }
     return {};
   });
-  cluster.get_monitor().damage_monitor.reset();
+  cluster.get_monitor().damage_monitor->forbid_further_losses();
 }
 
 void overwrite_lost_blocks(Cluster& cluster, Workload& workload) {

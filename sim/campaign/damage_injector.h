@@ -4,10 +4,9 @@
 
 namespace catena::sim {
 
-using BlocksByVolume = std::map<VolumeId, IntervalSet>;
+using BlocksByVolume = std::map<VolumeId, LayerBlocks>;
 
-// Returns the unreadable blocks of each full replica on each server's disk. A block of the n-th
-// layer has n * kMaxVolumeBlockCount added to its number.
+// Returns the unreadable blocks of each full replica on each server's disk.
 std::map<NodeId, BlocksByVolume> read_disks(Cluster& cluster);
 
 // Flips a bit in `share` of the written blocks in `offsets`.

@@ -24,6 +24,7 @@ namespace {
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
 constexpr std::uint64_t kSlotCountWithSnapshots = 256;
+constexpr std::uint64_t kSmallImageSectors = 29;
 constexpr std::uint64_t kReserveCheckInterval = 32;  // In seeds.
 constexpr Duration kFailoverTimeout = 20s;
 // The timeouts of a first access and of a silent owner, on a clock that is 5% slow.
@@ -122,6 +123,12 @@ class SeedRun {
     if (has_snapshots() && !is_space_scarce()) {
       create_early_snapshots();
     }
+    clones_.is_space_scarce = is_space_scarce();
+    if (is_space_scarce() && can_clone() && random_.draw_chance(0.5)) {
+      count_probe("sim.clones_on_full_disks");
+      clones_.create_family(kSmallImageSectors);
+      clones_.wait_until_idle();
+    }
     // It comes first, because a connection may close seconds after an earlier fault has ended.
     if (has_overload) {
       check_overload();
@@ -166,6 +173,8 @@ class SeedRun {
   [[nodiscard]] bool has_snapshots() const {
     return cluster_.get_options().slot_count == kSlotCountWithSnapshots;
   }
+
+  [[nodiscard]] bool can_clone() const { return has_snapshots() && cluster_.is_format_3_enabled(); }
 
   void wait_for_servers() {
     const std::uint32_t server_count = cluster_.get_options().server_count;
@@ -344,24 +353,32 @@ class SeedRun {
       queue_burst();
       workload_.wait_until_idle("liveness before damage");
     }
+    if (can_clone() && random_.draw_chance(0.7)) {
+      count_probe("sim.clones_damaged");
+      clones_.create_family(random_.draw_choice({kSmallImageSectors, 160UL, 560UL}));
+      clones_.wait_until_idle();
+    }
     wait_until_healthy(cluster_);
     world_.run_for(kSettlingDelay);
     if (random_.draw_chance(0.3)) {
       injector_.drain_until_delete_order();
     }
     damage_servers(cluster_, workload_);
+    clones_.allow_lost_blocks();
     run_faults(false);
     wait_for_guests("liveness with damaged blocks");
+    snapshots_.wait_until_idle();
+    clones_.wait_until_idle();
     wait_until_healthy(cluster_);
     check_reported_damage(cluster_, workload_);
     workload_.read_volumes();
     snapshots_.read_snapshots();
     snapshots_.delete_snapshots();
-    for (const Guest& guest : workload_.get_guests()) {
-      guest.get_volume().frozen_lost_blocks = {};
-    }
+    clones_.verify_all_views();
+    clones_.delete_all_volumes();
     overwrite_lost_blocks(cluster_, workload_);  // The later phases allow no EIO.
     check_reported_damage(cluster_, workload_);
+    cluster_.get_monitor().damage_monitor.reset();
   }
 
   void run_faults(bool may_destroy_data = true) {
@@ -372,8 +389,8 @@ class SeedRun {
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
-    clones_.set_random_steps(has_snapshots() && !is_space_scarce() &&
-                             cluster_.is_format_3_enabled() && random_.draw_chance(0.5));
+    clones_.set_random_steps(clones_.has_volumes() ||
+                             (can_clone() && !is_space_scarce() && random_.draw_chance(0.5)));
     if (has_snapshots()) {
       snapshots_.start(duration / random_.draw_choice({10, 30, 100}), may_destroy_data);
     }
@@ -398,20 +415,34 @@ class SeedRun {
 
   // A chain that has lost copies cannot serve I/O if that would take a server below the space
   // reserve. It must resume once the operator has added servers.
-  void wait_for_guests(std::string_view context) {
-    Duration deadline = world_.get_time() + kLivenessTimeout;
-    if (is_space_scarce() && !world_.run_until([this] { return workload_.is_idle(); }, 60s)) {
-      while (!workload_.is_idle() && world_.get_time() < deadline) {
-        if (is_blocked_by_space_reserve(cluster_, workload_)) {
+  // Returns the part of the liveness timeout that is left.
+  Duration add_servers_if_blocked(const std::function<bool()>& is_idle,
+                                  const std::function<bool()>& is_blocked) {
+    const Duration deadline = world_.get_time() + kLivenessTimeout;
+    if (is_space_scarce() && !world_.run_until(is_idle, 60s)) {
+      while (!is_idle() && world_.get_time() < deadline) {
+        if (is_blocked()) {
           count_probe("sim.servers_added_to_full_zone");
           cluster_.add_servers(2, kLargeCapacityBlocks);
-          deadline = world_.get_time() + kLivenessTimeout;
-          break;
+          return kLivenessTimeout;
         }
         world_.run_for(1s);
       }
     }
-    workload_.wait_until_idle(context, std::max(deadline - world_.get_time(), 0ns));
+    return std::max(deadline - world_.get_time(), 0ns);
+  }
+
+  void wait_for_guests(std::string_view context) {
+    workload_.wait_until_idle(
+        context, add_servers_if_blocked(
+                     [this] { return workload_.is_idle(); },
+                     [this] { return is_blocked_by_space_reserve(cluster_, workload_); }));
+  }
+
+  void wait_for_clones() {
+    clones_.wait_until_idle(
+        add_servers_if_blocked([this] { return clones_.is_idle(); },
+                               [this] { return clones_.is_blocked_by_space_reserve(); }));
   }
 
   void complete_operations() {
@@ -447,7 +478,7 @@ class SeedRun {
   void check_healed_cluster() {
     snapshots_.wait_until_idle();
     wait_for_guests("liveness of a restart after a revert");
-    clones_.wait_until_idle();
+    wait_for_clones();
     if (is_space_scarce()) {
       snapshots_.read_snapshots();
       snapshots_.delete_snapshots();

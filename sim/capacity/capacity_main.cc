@@ -44,6 +44,10 @@ void add_options(CLI::App& program, ExperimentOptions& options) {
       ->check(CLI::Range(0.0, 1.0));
   add_duration_option(program, "--noise-ms", options.noise,
                       "Shortest random pause of every process; one in 100 is 100 times as long");
+  program
+      .add_option("--starved-share", options.starved_share,
+                  "Of the hosts, which lose half of their processor time for 20 to 40 s at a time")
+      ->check(CLI::Range(0.0, 0.9));
   add_duration_option(program, "--failure-timeout-ms", zone.failure_timeout, "failure_timeout");
   add_duration_option(program, "--flush-ms", zone.disk.flush_latency, "Mean time of a disk flush");
   program.add_option("--set", zone.settings, "A recovery setting and its value");

@@ -81,6 +81,17 @@ TEST(ExpectedFailureTest, RandomPausesDropHealthyServers) {
   }
 }
 
+// The gateways have too few requests to measure their usual latency.
+TEST(ExpectedFailureTest, StarvedHostLeavesItsChainsInALightlyLoadedZone) {
+  ExperimentOptions options{.zone = {.server_count = 18},
+                            .load = {.volumes_per_server = 10, .requests_per_server = 10},
+                            .fault_seconds = 30,
+                            .starved_share = 0.2};
+  while (run_scenario("no-fault", options).healthy_dropped_count == 0) {
+    ASSERT_LT(++options.seed, 20);
+  }
+}
+
 // A commit takes up to twice maximum_commit_latency, and a creation needs several in a row.
 TEST(ExpectedFailureTest, SlowCommitsDelayAConfigChangeBeyondTwoSeconds) {
   World world(1);

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "sim/capacity/starvation.h"
 #include "sim/cluster/trace.h"
+#include "wire/message_type.h"
 
 namespace catena::sim {
 namespace {
@@ -102,10 +104,19 @@ ExperimentResult run_experiment(const Scenario& scenario, const ExperimentOption
       schedule_noise(zone, node, options);
     }
   }
+  if (options.starved_share > 0) {
+    start_starvation(zone, options.starved_share);
+  }
   // The load then starts at a whole second of the log.
   world.run_for(std::chrono::ceil<std::chrono::seconds>(world.get_time()) - world.get_time());
   spdlog::info("second 0 starts");
   redundancy.reset_report();
+  std::map<Role, double> probe_counts;
+  zone.get_network().set_send_observer([&probe_counts](const Message& message) {
+    if (message.type == MessageType::kPing) {
+      ++probe_counts[get_role(message.sender)];
+    }
+  });
   load.start_arrivals();
   std::vector<ZoneSample> samples{sample_zone(zone, redundancy)};
   const auto run_seconds = [&](std::uint32_t count) {
@@ -129,6 +140,13 @@ ExperimentResult run_experiment(const Scenario& scenario, const ExperimentOption
 
   ExperimentResult result{.redundancy = redundancy.get_report(),
                           .final_degraded_count = redundancy.get_degraded_count()};
+  zone.get_network().set_send_observer(nullptr);
+  const auto get_probe_rate = [&](Role role) {
+    return probe_counts[role] /
+           static_cast<double>(zone.list_nodes(role).size() * (samples.size() - 1));
+  };
+  result.gateway_probe_rate = get_probe_rate(Role::kGateway);
+  result.server_probe_rate = get_probe_rate(Role::kStorage);
   load.set_load_factor(0);
   std::ignore = world.run_until([&] { return load.get_pending_count() == 0; }, kDrainTimeout);
   const std::size_t onset = options.baseline_seconds;
@@ -155,17 +173,18 @@ ExperimentResult run_experiment(const Scenario& scenario, const ExperimentOption
 
 std::string format_result_header() {
   return "scenario             base_p99_ms longest_ms fault_x  heal_x below_three one_copy "
-         "healthy_dropped changes unhealed target";
+         "healthy_dropped changes unhealed  probes target";
 }
 
 std::string format_result(const Scenario& scenario, const ExperimentResult& result) {
   return fmt::format(
       "{:<20} {:>11.2f} {:>10.1f} {:>7.2f} {:>7.2f} {:>10.3f}% {:>8} {:>15} {:>7} "
-      "{:>8} {}",
+      "{:>8} {:>7} {}",
       scenario.name, to_milliseconds(result.baseline_p99), to_milliseconds(result.longest_request),
       result.fault_ratio, result.heal_ratio, 100 * result.degraded_share,
       result.redundancy.single_copy_count, result.healthy_dropped_count,
       result.redundancy.change_count, result.final_degraded_count,
+      fmt::format("{:.0f}/{:.0f}", result.gateway_probe_rate, result.server_probe_rate),
       result.is_target_met ? "met" : "missed");
 }
 

@@ -18,6 +18,7 @@ struct ExperimentOptions {
   // n times `noise`, up to n = 100. 0 turns that off.
   Duration noise{0};
   Duration noise_interval = 100ms;
+  double starved_share = 0;  // Of the hosts; see starvation.h.
   bool prints_seconds = false;
   bool prints_log = false;
 };
@@ -32,6 +33,8 @@ struct ExperimentResult {
   std::size_t healthy_dropped_count = 0;  // Servers that left a chain and had no fault.
   std::uint64_t final_degraded_count = 0;
   std::uint64_t unfinished_request_count = 0;
+  double gateway_probe_rate = 0;  // Per second and gateway, over the whole run.
+  double server_probe_rate = 0;
   bool is_target_met = false;
 };
 

@@ -8,8 +8,27 @@ namespace {
 
 constexpr std::size_t kPacketPayloadSize = 1448;
 constexpr std::size_t kPacketHeaderSize = 90;
+constexpr double kTailExponent = 1.5;
+constexpr double kMaxTailFactor = 300;
 
 }  // namespace
+
+Duration draw_heavy_tailed_delay(Random& random, Duration minimum) {
+  const double factor = std::pow(1 - random.draw_fraction(), -1 / kTailExponent);
+  return from_seconds(to_seconds(minimum) * std::min(factor, kMaxTailFactor));
+}
+
+Duration HostLinks::draw_path_delay(const HostLink& source, const HostLink& destination) {
+  const Duration minimum = std::max(source.min_path_delay, destination.min_path_delay);
+  if (minimum == 0ns) {
+    return 0ns;
+  }
+  Duration& burst_time = burst_times_[{&source, &destination}];
+  if (burst_time <= world_.get_time()) {
+    burst_time = world_.get_time() + draw_heavy_tailed_delay(world_.get_random(), minimum);
+  }
+  return burst_time - world_.get_time();
+}
 
 std::optional<Duration> HostLinks::transmit_message(NodeId sender, NodeId receiver,
                                                     std::size_t byte_count) {
@@ -35,7 +54,7 @@ std::optional<Duration> HostLinks::transmit_message(NodeId sender, NodeId receiv
     return end_time - now;
   };
   destination.received_bytes += wire_bytes;
-  return source.options.delay +
+  return source.options.delay + draw_path_delay(source, destination) +
          std::max(occupy_link(source.send_end_time, source.options),
                   occupy_link(destination.receive_end_time, destination.options));
 }

@@ -22,10 +22,17 @@ struct LinkOptions {
 // The link between one host and a switch without limits.
 struct HostLink {
   LinkOptions options;
+  // If not 0, the path to and from each other host delivers its packets in bursts, with
+  // heavy-tailed intervals of at least this.
+  Duration min_path_delay{0};
   Duration send_end_time{0};
   Duration receive_end_time{0};
   std::uint64_t received_bytes = 0;
 };
+
+// Returns a Pareto-distributed duration from `minimum` to 300 times that. One in 1,000 exceeds 100
+// times `minimum`.
+Duration draw_heavy_tailed_delay(Random& random, Duration minimum);
 
 // Drop-tail queues for both directions of each host's link. The nodes of a host share its link.
 class HostLinks final : public LinkModel {
@@ -41,9 +48,12 @@ class HostLinks final : public LinkModel {
   [[nodiscard]] bool is_blocked(NodeId sender, NodeId receiver) const override;
 
  private:
+  Duration draw_path_delay(const HostLink& source, const HostLink& destination);
+
   World& world_;
   std::deque<HostLink> links_;
   absl::flat_hash_map<NodeId, HostLink*> node_links_;
+  absl::flat_hash_map<std::pair<const HostLink*, const HostLink*>, Duration> burst_times_;
 };
 
 }  // namespace catena::sim

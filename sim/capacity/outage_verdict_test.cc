@@ -168,5 +168,23 @@ TEST_F(OutageVerdictTest, BriefCutsNameNobody) {
   }
 }
 
+class BlipTest : public OutageVerdictTest, public ::testing::WithParamInterface<Duration> {};
+
+TEST_P(BlipTest, PauseNamesNobody) {
+  for (const NodeId server : servers_) {
+    zone_.get_loop(server).pause(GetParam());
+  }
+  EXPECT_EQ(wait_for_verdict(2s), 0);
+}
+
+TEST_P(BlipTest, CutNamesNobody) {
+  set_servers_cut(true);
+  world_.run_for(GetParam());
+  set_servers_cut(false);
+  EXPECT_EQ(wait_for_verdict(2s), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Durations, BlipTest, ::testing::Values(50ms, 100ms, 180ms, 200ms));
+
 }  // namespace
 }  // namespace catena::sim

@@ -11,6 +11,8 @@
 
 #include "recovery/types.h"
 #include "sim/capacity/redundancy_monitor.h"
+#include "sim/checks/violation.h"
+#include "sim/cluster/admin_client.h"
 #include "sim/cluster/trace.h"
 
 namespace catena::sim {
@@ -20,6 +22,8 @@ constexpr Duration kStartDuration = 3s;
 constexpr std::size_t kBaselineSeconds = 3;  // The first one is not measured.
 constexpr Duration kOnsetDuration = 5s;
 constexpr Duration kLateLatency = 20ms;
+constexpr std::size_t kSnapshotBatchSize = 500;
+constexpr Duration kSnapshotBatchTimeout = 60s;
 constexpr Duration kPollInterval = 250ms;
 // Latency is normal once this many seconds in a row have a p99 within this factor of the baseline.
 constexpr std::size_t kNormalSeconds = 3;
@@ -72,11 +76,39 @@ class Storm {
   enum Period : std::uint8_t { kBaseline, kOnset, kOutage, kHeal, kPeriodCount };
 
   void create_snapshots() {
-    for (std::uint32_t number = 0; number < options_.snapshots_per_volume; ++number) {
+    std::vector<std::string> requests;
+    for (std::uint32_t number = 1; number <= options_.snapshots_per_volume; ++number) {
       for (const auto& [name, id] : redundancy_.get_metadata().get_volume_names()) {
-        zone_.execute_request(
-            fmt::format("create_snapshot {{ name: '{}' snapshot: 's{}' }}", name, number));
+        requests.push_back(fmt::format(
+            "create_snapshot {{ name: '{0}' snapshot: 's{1}' request_id: {1} }}", name, number));
+        if (requests.size() == kSnapshotBatchSize) {
+          execute_requests(std::exchange(requests, {}));
+        }
       }
+    }
+    execute_requests(requests);
+  }
+
+  // Sends them all at once, and then repeats each one that has failed.
+  void execute_requests(const std::vector<std::string>& requests) {
+    const NodeId leader = zone_.get_metadata_cluster().get_leader();
+    std::size_t pending_count = requests.size();
+    std::vector<std::string> failed_requests;
+    for (const std::string& text : requests) {
+      zone_.get_loop(leader).defer([&] {
+        zone_.get_node(leader).config->handle_admin_request(
+            parse_admin_request(text), [&](const Result<admin::Response>& response) {
+              --pending_count;
+              if (!response) {
+                failed_requests.push_back(text);
+              }
+            });
+      });
+    }
+    require(world_.run_until([&] { return pending_count == 0; }, kSnapshotBatchTimeout),
+            "liveness: request_count={} have no answer", pending_count);
+    for (const std::string& text : failed_requests) {
+      zone_.execute_request(text);
     }
   }
 
@@ -127,6 +159,9 @@ class Storm {
         arrival_time < end_time_ && latency >= kLateLatency) {
       ++result_.late_request_count;
       result_.drain_time = std::max(result_.drain_time, arrival_time + latency - onset_time_);
+    }
+    if (lost_count < kCopyCount && arrival_time + latency >= end_time_) {
+      heal_latencies_.push_back(latency);
     }
     if (lost_count == 0 && arrival_time >= start_time_ + 1s &&
         (!result_.heal_time || arrival_time < end_time_ + *result_.heal_time)) {
@@ -187,6 +222,8 @@ class Storm {
     result_.resumed_volume_count = resumes.size();
     result_.resume_p99 = get_p99(resumes);
     result_.longest_resume = resumes.empty() ? 0ns : resumes.back();
+    result_.heal_p99 = get_p99(heal_latencies_);
+    result_.longest_heal_request = heal_latencies_.empty() ? 0ns : heal_latencies_.back();
     const double baseline = to_seconds(std::max(get_p99(untouched_latencies_[kBaseline]), 1ns));
     result_.onset_ratio = to_seconds(get_p99(untouched_latencies_[kOnset])) / baseline;
     result_.outage_ratio = to_seconds(get_p99(untouched_latencies_[kOutage])) / baseline;
@@ -210,6 +247,7 @@ class Storm {
   std::size_t printed_count_ = 0;
   std::array<std::vector<Duration>, kPeriodCount> untouched_latencies_;
   absl::flat_hash_map<VolumeId, Duration> longest_requests_;
+  std::vector<Duration> heal_latencies_;
   StormResult result_;
 };
 

@@ -29,6 +29,9 @@ struct StormResult {
   std::size_t resumed_volume_count = 0;
   Duration resume_p99{0};
   Duration longest_resume{0};
+  // Of the requests that end after the fault, to the volumes that kept a member.
+  Duration heal_p99{0};
+  Duration longest_heal_request{0};
   // Of the requests in the first 5 s of the fault whose volume kept a member: how many took 20 ms,
   // and when the last of those finished.
   std::uint64_t late_request_count = 0;

@@ -84,18 +84,21 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
       fmt::print(stderr, "{:>14} {}\n", count, name);
     }
   }
-  const nlohmann::ordered_json output{{"baseline_p99", to_seconds(result.baseline_p99)},
-                                      {"resumed_volumes", result.resumed_volume_count},
-                                      {"resume_p99", to_seconds(result.resume_p99)},
-                                      {"longest_resume", to_seconds(result.longest_resume)},
-                                      {"late_requests", result.late_request_count},
-                                      {"drain_time", to_seconds(result.drain_time)},
-                                      {"onset_ratio", result.onset_ratio},
-                                      {"outage_ratio", result.outage_ratio},
-                                      {"heal_ratio", result.heal_ratio},
-                                      {"heal_time", to_json_seconds(result.heal_time)},
-                                      {"latency_time", to_json_seconds(result.latency_time)},
-                                      {"new_copies", result.new_copy_count},
-                                      {"changes", result.change_count}};
+  const nlohmann::ordered_json output{
+      {"baseline_p99", to_seconds(result.baseline_p99)},
+      {"resumed_volumes", result.resumed_volume_count},
+      {"resume_p99", to_seconds(result.resume_p99)},
+      {"longest_resume", to_seconds(result.longest_resume)},
+      {"heal_p99", to_seconds(result.heal_p99)},
+      {"longest_heal_request", to_seconds(result.longest_heal_request)},
+      {"late_requests", result.late_request_count},
+      {"drain_time", to_seconds(result.drain_time)},
+      {"onset_ratio", result.onset_ratio},
+      {"outage_ratio", result.outage_ratio},
+      {"heal_ratio", result.heal_ratio},
+      {"heal_time", to_json_seconds(result.heal_time)},
+      {"latency_time", to_json_seconds(result.latency_time)},
+      {"new_copies", result.new_copy_count},
+      {"changes", result.change_count}};
   fmt::print("{}\n", output.dump());
 }

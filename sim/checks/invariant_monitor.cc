@@ -45,6 +45,9 @@ void InvariantMonitor::handle_sent_message(const Message& message) {
       read_clients_[request.request_id] = request.client_id;
       break;
     }
+    case MessageType::kChainRead:
+      record_chain_read(message.sender, get_header<ReadRequest>(message));
+      break;
     case MessageType::kLeaseRevocationReply:
       record_lease_revocation(get_header<LeaseRevocation>(message));
       break;
@@ -185,6 +188,33 @@ void InvariantMonitor::check_write_reply(NodeId server, const WriteReply& reply)
           server, reply.volume, reply.epoch, reply.request_number, request.durable_servers);
 }
 
+void InvariantMonitor::record_chain_read(NodeId sender, const ReadRequest& request) {
+  if (get_role(sender) == Role::kGateway) {
+    read_clients_[request.request_id] = request.client_id;
+    const auto& activations = volumes_[request.volume].activations;
+    const Epoch last_epoch = activations.empty() ? Epoch{0} : activations.rbegin()->first;
+    require(chain_reads_.try_emplace(request.request_id, request.epoch, last_epoch).second,
+            "I3: {} sent request_id={:x} along the chain twice", sender, request.request_id);
+  } else {
+    check_prepared(sender, request.volume, request.epoch);
+    chain_reads_.at(request.request_id).forwarders |= get_server_bit(sender);
+  }
+}
+
+// The read is sent once, so each forwarder has served its epoch after it began.
+bool InvariantMonitor::has_passed_every_member(NodeId server, const ReadReply& reply,
+                                               ServerSet members) const {
+  const auto entry = chain_reads_.find(reply.request_id);
+  if (entry == chain_reads_.end() || entry->second.epoch != reply.epoch ||
+      (members & ~entry->second.forwarders) != get_server_bit(server)) {
+    return false;
+  }
+  require(reply.epoch >= entry->second.last_epoch,
+          "I3: {} answered a read of volume={} in epoch={}, which began in epoch={}", server,
+          reply.volume, reply.epoch, entry->second.last_epoch);
+  return true;
+}
+
 void InvariantMonitor::check_read_reply(NodeId server, const ReadReply& reply) {
   VolumeState& volume = volumes_[reply.volume];
   if (reply.status != ReplyStatus::kOk || volume.is_deleted) {
@@ -194,14 +224,16 @@ void InvariantMonitor::check_read_reply(NodeId server, const ReadReply& reply) {
   const Epoch last_epoch = volume.activations.rbegin()->first;
   const auto activation = volume.activations.find(reply.epoch);
   const ServerSet members = activation == volume.activations.end() ? 0 : activation->second;
-  require((reply.epoch == last_epoch || reply.epoch <= revoked_epochs_[client_id]) &&
-              (members & get_server_bit(server)) != 0,
-          "I3: {} answered a read of volume={} in epoch={} with members={:#b}, expected epoch={}",
-          server, reply.volume, reply.epoch, members, last_epoch);
-  const ServerSet grantors = lease_grantors_[{server, client_id, reply.epoch}];
-  require((grantors | get_server_bit(server)) == members,
-          "I3: {} answered client_id={:x} in epoch={} with grantors={:#b} of members={:#b}", server,
-          client_id, reply.epoch, grantors, members);
+  if (!has_passed_every_member(server, reply, members)) {
+    require((reply.epoch == last_epoch || reply.epoch <= revoked_epochs_[client_id]) &&
+                (members & get_server_bit(server)) != 0,
+            "I3: {} answered a read of volume={} in epoch={} with members={:#b}, expected epoch={}",
+            server, reply.volume, reply.epoch, members, last_epoch);
+    const ServerSet grantors = lease_grantors_[{server, client_id, reply.epoch}];
+    require((grantors | get_server_bit(server)) == members,
+            "I3: {} answered client_id={:x} in epoch={} with grantors={:#b} of members={:#b}",
+            server, client_id, reply.epoch, grantors, members);
+  }
   check_prepared(server, reply.volume, reply.epoch);
   volume.last_io_epoch = std::max(volume.last_io_epoch, reply.epoch);
 }

@@ -65,6 +65,11 @@ class InvariantMonitor {
   using ServerSet = std::uint64_t;                             // One bit for each server number.
   using RequestKey = std::pair<std::uint64_t, std::uint64_t>;  // Session token and request number.
 
+  struct ChainReadState {
+    Epoch epoch = 0;
+    Epoch last_epoch = 0;  // The last activation when the gateway sent it.
+    ServerSet forwarders = 0;
+  };
   struct RequestState {
     Epoch first_epoch = 0;
     ServerSet durable_servers = 0;
@@ -101,6 +106,10 @@ class InvariantMonitor {
   void check_emptied_replica(NodeId server, VolumeId volume);
   void record_write_request(const WriteRequest& request);
   void check_write_reply(NodeId server, const WriteReply& reply);
+  void record_chain_read(NodeId sender, const ReadRequest& request);
+  // Returns whether `reply` answers a ChainRead that each of the other `members` has forwarded.
+  [[nodiscard]] bool has_passed_every_member(NodeId server, const ReadReply& reply,
+                                             ServerSet members) const;
   void check_read_reply(NodeId server, const ReadReply& reply);
   void record_lease_revocation(const LeaseRevocation& revocation);
   void check_prepared(NodeId server, VolumeId volume, Epoch epoch);
@@ -116,6 +125,7 @@ class InvariantMonitor {
   absl::flat_hash_map<RequestKey, RequestState> requests_;
   absl::flat_hash_map<std::uint64_t, std::uint64_t> watermarks_;    // By session token.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> read_clients_;  // By request id.
+  absl::flat_hash_map<std::uint64_t, ChainReadState> chain_reads_;  // The same.
   absl::flat_hash_map<std::uint64_t, Epoch> revoked_epochs_;        // As confirmed, by client id.
   // The servers from which a reader has received a lease, by reader, client id and epoch.
   absl::flat_hash_map<std::tuple<NodeId, std::uint64_t, Epoch>, ServerSet> lease_grantors_;

@@ -29,7 +29,7 @@ void RequestMonitor::handle_sent_message(const Message& message) {
 }
 
 void RequestMonitor::handle_delivered_message(const Message& message) {
-  if (message.type == MessageType::kReadRequest) {
+  if (message.type == MessageType::kReadRequest || message.type == MessageType::kChainRead) {
     const auto request = get_header<ReadRequest>(message);
     unanswered_reads_.emplace(message.receiver, request.epoch, request.request_id);
   } else if (message.type == MessageType::kWriteRequest) {

@@ -8,7 +8,7 @@
 #include "gateway/parent_reader.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
-#include "sim/cluster/workload.h"
+#include "sim/cluster/space_oracle.h"
 #include "wire/export_name.h"
 
 namespace catena::sim {
@@ -21,6 +21,7 @@ constexpr Duration kMaxStepDelay = 200ms;
 constexpr std::size_t kMaxVolumeCount = 4;
 constexpr std::size_t kMaxSnapshotCount = 4;
 constexpr std::size_t kMaxCloneCount = 7;  // Below the limit of ancestors.
+constexpr std::uint64_t kSlotMargin = 8;   // The config leader keeps these for new members.
 
 bool has_error(const Result<admin::Response>& response, ErrorCode code) {
   return !response && response.error().code == code;
@@ -44,6 +45,43 @@ std::string format_names(const std::string& snapshot) {
 // Both ask the client to start again as a new process.
 bool needs_restart(IoStatus status) {
   return status == IoStatus::kNotOwner || status == IoStatus::kRolledBack;
+}
+
+// Returns the blocks that may be lost in a view of `volume`, or in the ancestors that it reads.
+IntervalSet find_lost_blocks(Cluster& cluster, VolumeId volume, LogIndex view_index,
+                             const LogModel::View& blocks) {
+  IntervalSet lost_blocks = cluster.get_monitor().damage_monitor->find_lost_blocks(
+      volume, view_index, blocks, /*includes_later=*/true);
+  const proto::VolumeSpec& spec = cluster.get_metadata().find_volume(volume)->volume().spec();
+  if (!spec.has_parent() || spec.parent().is_released()) {
+    return lost_blocks;
+  }
+  const proto::VolumeParent& parent = spec.parent();
+  const LogModel::Snapshot& snapshot =
+      cluster.get_monitor().get_model(parent.volume_id()).get_snapshots().at(parent.snapshot_id());
+  IntervalSet inherited_blocks =
+      find_lost_blocks(cluster, parent.volume_id(), snapshot.index, snapshot.blocks)
+          .intersect({{0, count_blocks(parent.size_bytes())}});
+  for (const auto& [number, block] : blocks) {
+    inherited_blocks.remove({number, number + 1});
+  }
+  for (const Interval interval : inherited_blocks.get_intervals()) {
+    lost_blocks.add(interval);
+  }
+  return lost_blocks;
+}
+
+// Divides `sectors` so that each of `lost_blocks` is a range of its own.
+std::vector<Interval> split_at_lost_blocks(Interval sectors, const IntervalSet& lost_blocks) {
+  std::vector<Interval> ranges{{sectors.begin, sectors.begin + 1}};
+  for (std::uint64_t sector = sectors.begin + 1; sector < sectors.end; ++sector) {
+    const std::uint64_t block = sector / kSectorsPerBlock;
+    if (sector % kSectorsPerBlock == 0 && lost_blocks.overlaps({block - 1, block + 1})) {
+      ranges.push_back({sector, sector});
+    }
+    ++ranges.back().end;
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -94,17 +132,33 @@ void CloneWorkload::run_request(const std::string& text,
 
 void CloneWorkload::create_volume(const std::string& name, std::uint64_t sector_count) {
   queue_step([=, this] {
-    views_[name] = Content(sector_count);
+    views_[name] = {Content(sector_count)};
     run_request(fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}", name,
                             sector_count * kSectorSize, kFirstRequestId + ++counter_),
                 &Result<admin::Response>::has_value);
   });
 }
 
+bool CloneWorkload::is_slot_refusal(const Error& error) const {
+  const bool names_server = error.message.ends_with("maximum number of replicas and snapshots") ||
+                            error.message.ends_with("no metadata space for another snapshot");
+  if (!names_server && (!error.message.ends_with("servers are at their replica limit") ||
+                        error.message.contains("; 0 servers"))) {
+    return false;
+  }
+  const auto is_at_limit = [&](NodeId server) {
+    return (!names_server || error.message.starts_with(fmt::format("{} ", server))) &&
+           count_allowed_slots(cluster_, server) + kSlotMargin >= cluster_.get_options().slot_count;
+  };
+  require(std::ranges::any_of(cluster_.list_nodes(Role::kStorage), is_at_limit),
+          "clones: the replicas and snapshots do not explain the error: {}", error.message);
+  return true;
+}
+
 bool CloneWorkload::finish_creation(const std::string& name,
                                     const Result<admin::Response>& response) {
-  // The servers' replica slots can run out, since a snapshot takes some too.
-  if (has_error(response, ErrorCode::kNoSpace)) {
+  if (has_error(response, ErrorCode::kNoSpace) &&
+      (is_slot_refusal(response.error()) || is_space_scarce)) {
     count_probe("sim.clone_step_refused");
     views_.erase(name);
     return true;
@@ -125,7 +179,7 @@ void CloneWorkload::create_snapshot(const std::string& name) {
 void CloneWorkload::clone_snapshot(const std::string& snapshot, const std::string& name,
                                    std::uint64_t sector_count) {
   queue_step([=, this] {
-    Content& content = views_[name] = views_.at(snapshot);
+    Content& content = (views_[name] = views_.at(snapshot)).content;
     content.resize(std::max(content.size(), sector_count));
     run_request(fmt::format("clone_volume {{ {} new_name: '{}' size_bytes: {} request_id: {} }}",
                             format_names(snapshot), name, sector_count * kSectorSize,
@@ -180,38 +234,68 @@ void CloneWorkload::delete_view(const std::string& name) {
 
 void CloneWorkload::write_sectors(const std::string& name, std::vector<Interval> ranges,
                                   bool is_zeroing) {
-  const auto transfer = [=, this](Attachment& attachment, const Finisher& finish) {
-    const auto join = join_completions(ranges.size(), [=](const IoResult& result) {
-      require(result.status == IoStatus::kOk || needs_restart(result.status),
-              "clones: a write to {} has status={}", name, std::to_underlying(result.status));
-      finish(result.status == IoStatus::kOk);
-    });
+  const auto transfer = [=, this](const Content& previous, const Content& next,
+                                  Attachment& attachment, const Finisher& finish) {
+    views_.at(name).content = next;
+    const auto join =
+        join_completions(ranges.size(), [=, this, &attachment](const IoResult& result) {
+          if (result.status == IoStatus::kNoSpace && is_space_scarce) {
+            resolve_refused_write(name, previous, next, attachment, finish);
+            return;
+          }
+          require(result.status == IoStatus::kOk || needs_restart(result.status),
+                  "clones: a write to {} has status={}", name, std::to_underlying(result.status));
+          finish(result.status == IoStatus::kOk);
+        });
     for (const auto [begin, end] : ranges) {
       if (is_zeroing) {
         attachment.zero(begin * kSectorSize, (end - begin) * kSectorSize, join);
       } else {
         attachment.write(begin * kSectorSize,
-                         make_sectors(std::span(views_.at(name)).subspan(begin, end - begin)),
-                         join);
+                         make_sectors(std::span(next).subspan(begin, end - begin)), join);
       }
     }
   };
   queue_step([=, this] {
     ++counter_;
+    View& view = views_.at(name);
+    Content next = view.content;
     for (const Interval range : ranges) {
       for (std::uint64_t sector = range.begin; sector < range.end; ++sector) {
-        views_.at(name).at(sector) = is_zeroing ? 0 : make_word(counter_, sector);
+        next.at(sector) = is_zeroing ? 0 : make_word(counter_, sector);
       }
+      view.lost_blocks.remove(
+          {range.begin / kSectorsPerBlock, count_blocks(range.end * kSectorSize)});
     }
-    start_client(draw_gateway(), name, transfer);
+    start_client(draw_gateway(), name, std::bind_front(transfer, view.content, next));
+  });
+}
+
+void CloneWorkload::resolve_refused_write(const std::string& name, const Content& previous,
+                                          const Content& next, Attachment& attachment,
+                                          const Finisher& finish) {
+  count_probe("sim.clone_write_refused");
+  attachment.read(0, next.size() * kSectorSize, [=, this](const IoResult& result) {
+    require(result.status == IoStatus::kOk || needs_restart(result.status),
+            "clones: a read of {} has status={}", name, std::to_underlying(result.status));
+    if (result.status == IoStatus::kOk) {
+      Buffer data = concatenate_data(result);
+      for (std::size_t sector = 0; sector < next.size(); ++sector) {
+        if (data.take_prefix(kSectorSize).take_value<std::uint64_t>() != next[sector]) {
+          views_.at(name).content[sector] = previous[sector];
+        }
+      }
+      check_data(name, {0, next.size()}, result);
+    }
+    finish(result.status == IoStatus::kOk);
   });
 }
 
 void CloneWorkload::check_data(const std::string& name, Interval sectors,
                                const IoResult& result) const {
   const Buffer data = concatenate_data(result);
-  const Buffer expected =
-      make_sectors(std::span(views_.at(name)).subspan(sectors.begin, sectors.end - sectors.begin));
+  const Buffer expected = make_sectors(
+      std::span(views_.at(name).content).subspan(sectors.begin, sectors.end - sectors.begin));
   const auto difference = std::ranges::mismatch(data.get_bytes(), expected.get_bytes());
   require(data.size() == expected.size() && difference.in1 == data.get_bytes().end(),
           "clones: {} has wrong data in sector={}", name,
@@ -224,7 +308,7 @@ void CloneWorkload::check_allocation(const std::string& name, Interval sectors,
   require(sectors.begin < end && end <= sectors.end, "clones: {} has examined_length={}", name,
           result.examined_length);
   for (std::uint64_t sector = sectors.begin; sector < end; ++sector) {
-    require(views_.at(name)[sector] == 0 ||
+    require(views_.at(name).content[sector] == 0 ||
                 std::ranges::any_of(result.allocated,
                                     [&](Interval range) {
                                       return range.overlaps(
@@ -237,27 +321,37 @@ void CloneWorkload::check_allocation(const std::string& name, Interval sectors,
 void CloneWorkload::verify_views(const std::vector<std::string>& names, IoStatus expected_status) {
   const auto transfer = [=, this](const std::string& name, Attachment& attachment,
                                   const Finisher& finish) {
-    const std::uint64_t sector_count = views_.at(name).size();
+    const View& view = views_.at(name);
+    const std::uint64_t sector_count = view.content.size();
     const std::uint64_t first_sector = random_.draw_between(0, sector_count - 1);
-    const std::vector<Interval> ranges{{0, sector_count}, {first_sector, sector_count}};
+    std::vector<Interval> ranges = split_at_lost_blocks({0, sector_count}, view.lost_blocks);
+    std::ranges::copy(split_at_lost_blocks({first_sector, sector_count}, view.lost_blocks),
+                      std::back_inserter(ranges));
     const auto join = join_completions(2 * ranges.size(), [=](const IoResult& result) {
       require(result.status == expected_status || needs_restart(result.status),
               "clones: a read of {} has status={}", name, std::to_underlying(result.status));
       finish(result.status == expected_status);
     });
     for (const Interval range : ranges) {
-      const auto make_check = [=, this](auto check) {
+      const auto make_check = [=, this](auto check, bool may_be_lost) {
         return [=, this](const IoResult& result) {
           if (result.status == IoStatus::kOk) {
             (this->*check)(name, range, result);
           }
-          join(result);
+          if (may_be_lost && result.status == IoStatus::kDamaged) {
+            count_probe("sim.lost_clone_block_read");
+            join({});
+          } else {
+            join(result);
+          }
         };
       };
       const std::uint64_t length = (range.end - range.begin) * kSectorSize;
-      attachment.read(range.begin * kSectorSize, length, make_check(&CloneWorkload::check_data));
+      attachment.read(range.begin * kSectorSize, length,
+                      make_check(&CloneWorkload::check_data,
+                                 view.lost_blocks.contains(range.begin / kSectorsPerBlock)));
       attachment.query_allocation(range.begin * kSectorSize, length, random_.draw_choice({0U, 1U}),
-                                  make_check(&CloneWorkload::check_allocation));
+                                  make_check(&CloneWorkload::check_allocation, false));
     }
   };
   queue_step([=, this] {
@@ -353,7 +447,8 @@ std::vector<std::string> CloneWorkload::list_views(bool are_snapshots) const {
   return names;
 }
 
-std::vector<Interval> CloneWorkload::draw_ranges(std::uint64_t sector_count) {
+std::vector<Interval> CloneWorkload::draw_ranges(const View& view) {
+  const std::uint64_t sector_count = view.content.size();
   const std::uint64_t alignment = random_.draw_choice({1UL, kSectorsPerBlock});
   std::vector<Interval> ranges;
   for (std::uint64_t begin = random_.draw_between(0, sector_count - 1) / alignment * alignment;
@@ -362,6 +457,12 @@ std::vector<Interval> CloneWorkload::draw_ranges(std::uint64_t sector_count) {
     const std::uint64_t length = alignment * random_.draw_choice({1UL, 2UL, 11UL});
     ranges.push_back({begin, std::min(begin + length, sector_count)});
   }
+  // A write of a part of a lost block fails.
+  std::erase_if(ranges, [&](Interval range) {
+    return std::ranges::any_of(std::array{range.begin, range.end}, [&](std::uint64_t sector) {
+      return sector % kSectorsPerBlock != 0 && view.lost_blocks.contains(sector / kSectorsPerBlock);
+    });
+  });
   return ranges;
 }
 
@@ -383,7 +484,7 @@ void CloneWorkload::queue_random_step() {
   if (may_clone && random_.draw_chance(volumes.size() == 1 ? 0.8 : 0.2)) {
     ++clone_count_;
     clone_snapshot(snapshot, fmt::format("clone{}", ++counter_),
-                   views_.at(snapshot).size() + random_.draw_choice({0UL, 0UL, 13UL}));
+                   views_.at(snapshot).content.size() + random_.draw_choice({0UL, 0UL, 13UL}));
   } else if (snapshots.size() < kMaxSnapshotCount && random_.draw_chance(0.15)) {
     create_snapshot(fmt::format("{}@s{}", volume, ++counter_));
   } else if (!snapshot.empty() && random_.draw_chance(0.15)) {
@@ -392,11 +493,52 @@ void CloneWorkload::queue_random_step() {
     delete_view(volume);
   } else if (volume.starts_with("clone") && random_.draw_chance(0.1)) {
     flatten_volume(volume);
-  } else if (random_.draw_chance(0.6)) {
-    write_sectors(volume, draw_ranges(views_.at(volume).size()), random_.draw_chance(0.25));
+  } else if (const std::vector<Interval> ranges = draw_ranges(views_.at(volume));
+             !ranges.empty() && random_.draw_chance(0.6)) {
+    write_sectors(volume, ranges, random_.draw_chance(0.25));
   } else {
     verify_views({volume, random_.draw_element(volumes), snapshot.empty() ? volume : snapshot});
   }
+}
+
+void CloneWorkload::create_family(std::uint64_t sector_count) {
+  std::string name = fmt::format("image{}", ++counter_);
+  create_volume(name, sector_count);
+  write_sectors(name, {{sector_count / 5, sector_count}});
+  const View view{Content(sector_count)};
+  for (int depth = 0; depth < 2; ++depth, ++clone_count_) {
+    const std::string snapshot = name + "@base";
+    create_snapshot(snapshot);
+    write_sectors(name, draw_ranges(view), random_.draw_chance(0.25));
+    clone_snapshot(snapshot, name = fmt::format("clone{}", ++counter_));
+    write_sectors(name, draw_ranges(view), random_.draw_chance(0.25));
+  }
+}
+
+void CloneWorkload::allow_lost_blocks() {
+  for (auto& [name, view] : views_) {
+    const SnapshotName parts = parse_snapshot_name(name);
+    const VolumeId volume = cluster_.get_metadata().get_volume_names().at(parts.volume);
+    const LogModel& model = cluster_.get_monitor().get_model(volume);
+    if (!is_snapshot_name(name)) {
+      view.lost_blocks = find_lost_blocks(cluster_, volume, kLiveView, model.get_live_blocks());
+    }
+    for (const auto& [id, snapshot] : model.get_snapshots()) {
+      if (snapshot.name == parts.snapshot) {
+        view.lost_blocks = find_lost_blocks(cluster_, volume, snapshot.index, snapshot.blocks);
+      }
+    }
+    view.lost_blocks.remove({count_blocks(view.content.size() * kSectorSize), UINT64_MAX});
+  }
+}
+
+bool CloneWorkload::is_blocked_by_space_reserve() const {
+  return !is_idle() &&
+         std::ranges::any_of(cluster_.get_metadata().get_volumes(), [this](const auto& entry) {
+           const proto::Volume& volume = entry.second.volume();
+           return (views_.contains(volume.spec().name()) || volume.spec().is_hidden()) &&
+                  !volume.is_deleted() && is_volume_blocked(cluster_, volume);
+         });
 }
 
 void CloneWorkload::set_random_steps(bool is_enabled) {
@@ -406,8 +548,8 @@ void CloneWorkload::set_random_steps(bool is_enabled) {
   }
 }
 
-void CloneWorkload::wait_until_idle() {
-  require(cluster_.get_world().run_until([this] { return steps_.empty(); }, kLivenessTimeout),
+void CloneWorkload::wait_until_idle(Duration timeout) {
+  require(cluster_.get_world().run_until([this] { return is_idle(); }, timeout),
           "liveness: a step of the clones waits for {}",
           clients_.empty() ? "an admin request" : clients_.front().name);
 }
@@ -426,6 +568,7 @@ void CloneWorkload::delete_all_volumes() {
     delete_view(name);
   }
   wait_until_idle();
+  clone_count_ = 0;
   const auto has_no_hidden_volume = [this] {
     return std::ranges::none_of(cluster_.get_metadata().get_volumes(), [](const auto& entry) {
       return entry.second.volume().spec().is_hidden() && !entry.second.volume().is_deleted();

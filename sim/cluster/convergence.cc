@@ -5,6 +5,7 @@
 
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
+#include "sim/cluster/space_oracle.h"
 #include "sim/cluster/workload.h"
 #include "store/check.h"
 
@@ -100,6 +101,20 @@ Status check_space(Cluster& cluster, const proto::Volume& volume) {
   return {};
 }
 
+Status check_slots(Cluster& cluster) {
+  for (const NodeId server : cluster.list_nodes(Role::kStorage)) {
+    const Node& node = cluster.get_node(server);
+    const std::uint64_t slot_count =
+        node.store ? cluster.get_options().slot_count - node.store->count_free_slots() : 0;
+    if (const std::uint64_t allowed_count = count_allowed_slots(cluster, server);
+        slot_count > allowed_count) {
+      return make_error(ErrorCode::kCorruption, "{} uses slot_count={}, expected at most {}",
+                        server, slot_count, allowed_count);
+    }
+  }
+  return {};
+}
+
 Status check_replicas(Cluster& cluster) {
   ReplicaReports replicas = check_disks(cluster);
   for (const auto& [key, replica] : replicas) {
@@ -119,7 +134,7 @@ Status check_replicas(Cluster& cluster) {
                         key.second, replica.volume);
     }
   }
-  return {};
+  return check_slots(cluster);
 }
 
 }  // namespace

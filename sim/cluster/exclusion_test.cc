@@ -228,6 +228,33 @@ TEST_F(ExclusionTest, GivingUpAnOpenSuccessorNeedsAcceptLoss) {
   EXPECT_TRUE(world_.run_until([&] { return !has_exclusion(); }, 2s));
 }
 
+TEST_F(ExclusionTest, SalvageReportsThatAnOpenSuccessorMayHoldLaterWrites) {
+  start_chain();
+  cut_off(kHead);
+  write_in_successor();
+  replace_survivors_with_excluded_members();
+  expect_read_to_wait(10s);
+  const auto response =
+      execute_admin_request(*cluster_, parse_admin_request("salvage_volume { name: 'v1' }"));
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_TRUE(response->salvage().lacks_last_writes());
+  expect_healing_without_loss();
+}
+
+TEST_F(ExclusionTest, CrashesInQuickSuccessionOpenOneExclusion) {
+  start_chain();
+  cluster_->stop_node(chain_.front(), StopMode::kCrash);
+  world_.run_for(30ms);
+  cluster_->stop_node(chain_.back(), StopMode::kCrash);
+  wait_for_notice();
+  const Epoch epoch = cluster_->get_metadata().get_exclusion().epoch();
+  EXPECT_EQ(cluster_->get_metadata().get_exclusion().participants_size(), 3);
+  complete_write(kFirstBlock);
+  ASSERT_TRUE(world_.run_until([&] { return !has_exclusion(); }, 2s));
+  EXPECT_EQ(get_record().epoch(), epoch);
+  expect_healing_without_loss();
+}
+
 TEST_F(ExclusionTest, ExcludedServerCanBeRemovedAtOnce) {
   start_chain();
   cut_off(kHead);

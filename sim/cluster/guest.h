@@ -38,7 +38,6 @@ struct GuestVolume {
   ClientNumber client_count = 0;
   bool is_deletion_pending = false;
   std::vector<Guest*> guests;
-  IntervalSet frozen_lost_blocks;  // The damage that its snapshots may keep after an overwrite.
 };
 
 // How a guest's connection ends.

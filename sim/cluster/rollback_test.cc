@@ -208,6 +208,67 @@ TEST_F(RollbackTest, ReturnOfARemovedMemberWithLaterWritesIsReportedAsDataLoss) 
   EXPECT_EQ(get_record().data_loss().epoch(), get_record().rollbacks(0).epoch());
 }
 
+class PreservedReplicaTest : public RollbackTest {
+ protected:
+  // Resumes the volume on two old disks, without the member that alone has the last write.
+  void SetUp() override {
+    skipped_server_ = lose_power_with_old_disks(2)[2];
+    cluster_->stop_node(kFirstGateway, StopMode::kPowerLoss);  // It would reveal the old disks.
+    cluster_->get_monitor().discard_history(1);
+    start_servers_except(skipped_server_);
+    world_.run_for(10s);
+    ASSERT_TRUE(execute_request(fmt::format("skip_servers {{ servers: '{}' }}", skipped_server_)));
+    ASSERT_TRUE(world_.run_until([this] { return get_record().rollbacks_size() == 1; }, 1h));
+    // From here on, the monitor aborts if a replica with the last write is emptied.
+    cluster_->get_monitor().finish_rollback(1);
+  }
+
+  void expect_preserved_replica() {
+    cluster_->start_node(skipped_server_);
+    world_.run_for(20min);
+    EXPECT_EQ(NodeId{get_record().data_loss().server()}, skipped_server_);
+    EXPECT_EQ(get_chain().size(), 3);
+    EXPECT_EQ(std::ranges::count(get_chain(), skipped_server_), 0);
+    ASSERT_EQ(get_record().retained_size(), 1);
+    EXPECT_TRUE(get_record().delete_orders().empty());
+    EXPECT_EQ(std::ranges::count(get_cluster_status(*cluster_).problems(), "replica_preserved",
+                                 &admin::Problem::kind),
+              1);
+    cluster_->get_monitor().discard_history(1);
+  }
+
+  NodeId skipped_server_ = NodeId::kNone;
+};
+
+TEST_F(PreservedReplicaTest, SkippedReplicaWithLaterWritesStaysUntilTheLossIsAccepted) {
+  expect_preserved_replica();
+  stop_config_service();
+  start_config_service();
+  world_.run_for(20min);
+  ASSERT_EQ(get_record().retained_size(), 1);
+
+  const std::string confirmation = fmt::format("name: 'v1' server: '{}'", get_chain()[0]);
+  EXPECT_EQ(explain_volume().command(),
+            fmt::format("catena volume confirm v1 {} --accept-loss", get_chain()[0]));
+  EXPECT_FALSE(execute_request(fmt::format("confirm_witness {{ {} }}", confirmation)));
+  ASSERT_TRUE(
+      execute_request(fmt::format("confirm_witness {{ {} accept_loss: true }}", confirmation)));
+  wait_until_healthy(*cluster_);
+  EXPECT_EQ(get_record().retained_size(), 0);
+}
+
+TEST_F(PreservedReplicaTest, DeleteOrderFromItsAbsenceIsWithdrawn) {
+  ASSERT_TRUE(world_.run_until([this] { return !get_record().delete_orders().empty(); }, 2h));
+  expect_preserved_replica();
+}
+
+TEST_F(PreservedReplicaTest, VolumeDeletionRemovesIt) {
+  expect_preserved_replica();
+  ASSERT_TRUE(execute_request("delete_volume { name: 'v1' force: true }"));
+  EXPECT_TRUE(
+      world_.run_until([this] { return cluster_->get_metadata().find_volume(1) == nullptr; }, 60s));
+}
+
 TEST_F(RollbackTest, SalvageWaitsForAHolderWhoseDiskHasFailed) {
   const std::vector<NodeId> chain = start_with_volume();
   cluster_->stop_node(chain[0], StopMode::kCrash);
@@ -335,13 +396,34 @@ TEST_F(RollbackTest, FirstChangeAfterARebuildNeedsNoConfigService) {
   world_.run_for(10s);
 
   start_drain(get_chain().front());
-  wait_for_message([](const Message& message) { return message.type == MessageType::kLogRequest; });
+  wait_for_message([](const Message& message) { return message.type == MessageType::kLogReply; });
   stop_config_service();
   get_guest().queue_operations(20);
   workload_->wait_until_idle("I7", 2s);
   start_config_service();
   check_healing();
   EXPECT_EQ(get_record().rollbacks_size(), 1);
+}
+
+// The tail commits a write before the other members learn of that.
+TEST_F(RollbackTest, FirstChangeAfterARebuildDropsATailWithTheHighestCommitIndexWithoutALoss) {
+  start_cluster({.server_bandwidth = kSlowBandwidth});
+  const MetadataBatch backup = cluster_->get_metadata_cluster().make_snapshot();
+  fill_volume(4 * kVolumeBlocks);
+  const std::vector<NodeId> chain = get_chain();
+  start_drain(chain.front());
+  wait_for_copy(1);
+  cluster_->roll_back_metadata(backup);  // It forgets the drain, so the new copy is dropped.
+  world_.run_for(5s);
+  submit_admin_request(*cluster_, parse_admin_request("rebuild {}"), [](const auto&) {});
+  for (int count = 0; count < 200; ++count) {
+    complete_write(kFirstBlock);
+    world_.run_for(50ms);
+  }
+  check_healing();
+  EXPECT_EQ(get_chain(), chain);
+  EXPECT_EQ(get_record().rollbacks_size(), 1);
+  EXPECT_FALSE(get_record().has_data_loss());
 }
 
 TEST_F(RollbackTest, RebuildDeletesTheReplicaOfAVolumeThatTheStoreKnowsToBeDeleted) {

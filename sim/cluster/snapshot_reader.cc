@@ -59,16 +59,20 @@ void SnapshotReader::read_blocks(std::uint64_t first_block) {
   }
   const Interval blocks{
       first_block, std::min(block_count_, first_block + random_.draw_choice({1U, 7U, 30U, 100U}))};
-  attachment_->read(
-      blocks.begin * kBlockSize, (blocks.end - blocks.begin) * kBlockSize,
-      [this, blocks](const IoResult& result) {
-        if (result.status == IoStatus::kDamaged && volume_.frozen_lost_blocks.overlaps(blocks)) {
-          read_blocks(blocks.end);
-        } else if (check_status(result.status)) {
-          check_content(blocks, result);
-          read_blocks(blocks.end);
-        }
-      });
+  attachment_->read(blocks.begin * kBlockSize, (blocks.end - blocks.begin) * kBlockSize,
+                    [this, blocks](const IoResult& result) {
+                      const std::optional<DamageMonitor>& damage =
+                          cluster_.get_monitor().damage_monitor;
+                      if (result.status == IoStatus::kDamaged && damage &&
+                          damage->find_lost_blocks(volume_.id, snapshot_.index, snapshot_.blocks)
+                              .overlaps(blocks)) {
+                        count_probe("sim.lost_snapshot_block_read");
+                        read_blocks(blocks.end);
+                      } else if (check_status(result.status)) {
+                        check_content(blocks, result);
+                        read_blocks(blocks.end);
+                      }
+                    });
 }
 
 void SnapshotReader::check_content(Interval blocks, const IoResult& result) const {

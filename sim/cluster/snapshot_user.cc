@@ -37,14 +37,14 @@ SnapshotUser::SnapshotUser(Cluster& cluster, Workload& workload)
   }));
 }
 
-void SnapshotUser::start(Duration mean_interval, bool may_change) {
+void SnapshotUser::start(Duration mean_interval, bool may_revert) {
   timer_.start(random_.draw_duration(0ns, 2 * mean_interval), [=, this] {
-    start_random_action(may_change);
-    start(mean_interval, may_change);
+    start_random_action(may_revert);
+    start(mean_interval, may_revert);
   });
 }
 
-void SnapshotUser::start_random_action(bool may_change) {
+void SnapshotUser::start_random_action(bool may_revert) {
   readers_.remove_if(std::mem_fn(&SnapshotReader::is_finished));
   const std::vector<GuestVolume*> volumes = list_volumes();
   if (volumes.empty()) {
@@ -53,13 +53,13 @@ void SnapshotUser::start_random_action(bool may_change) {
   GuestVolume& volume = *random_.draw_element(volumes);
   const std::vector<std::uint64_t> ids = list_snapshots(volume);
   const double choice = random_.draw_fraction();
-  if (!may_change || pending_volumes_.count(volume.id) > 1 || choice < 0.25) {
+  if (pending_volumes_.count(volume.id) > 1 || choice < 0.25) {
     if (!ids.empty() && readers_.size() < kMaxReaderCount) {
       read_snapshot(volume, random_.draw_element(ids));
     }
   } else if (ids.empty() || (choice < 0.65 && ids.size() < kMaxSnapshotsPerVolume)) {
     create_snapshot(volume);
-  } else if (choice < 0.88 || !get_model(volume).is_exact) {
+  } else if (choice < 0.88 || !may_revert || !get_model(volume).is_exact) {
     delete_snapshot(volume, random_.draw_element(ids));
   } else {
     revert_volume(volume, random_.draw_element(ids), random_.draw_chance(0.8));

@@ -17,8 +17,8 @@ class SnapshotUser {
   SnapshotUser(const SnapshotUser&) = delete;
   SnapshotUser& operator=(const SnapshotUser&) = delete;
 
-  // Starts random actions until stop. Without `may_change`, it only reads.
-  void start(Duration mean_interval, bool may_change);
+  // Starts random actions until stop.
+  void start(Duration mean_interval, bool may_revert);
   void stop() { timer_.cancel(); }
 
   // Each starts one command or reader. `id` is a snapshot of `volume`.
@@ -40,7 +40,7 @@ class SnapshotUser {
   [[nodiscard]] std::vector<GuestVolume*> list_volumes() const;
   [[nodiscard]] LogModel& get_model(const GuestVolume& volume) const;
   void check_listing(const GuestVolume& volume);
-  void start_random_action(bool may_change);
+  void start_random_action(bool may_revert);
   void submit_command(GuestVolume& volume, const std::string& text, AdminCompletion completion);
 
   Cluster& cluster_;

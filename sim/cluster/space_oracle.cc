@@ -45,6 +45,8 @@ std::int64_t count_free_blocks(Cluster& cluster, const Node& node, VolumeId volu
                                    taken_blocks);
 }
 
+}  // namespace
+
 bool is_volume_blocked(Cluster& cluster, const proto::Volume& volume) {
   const VolumeId id = volume.spec().id();
   std::vector<const Node*> candidates = list_usable_servers(cluster, volume);
@@ -78,8 +80,6 @@ bool is_volume_blocked(Cluster& cluster, const proto::Volume& volume) {
   });
 }
 
-}  // namespace
-
 bool is_blocked_by_space_reserve(Cluster& cluster, Workload& workload) {
   const MetadataState& metadata = cluster.get_metadata();
   bool is_blocked = false;
@@ -95,6 +95,23 @@ bool is_blocked_by_space_reserve(Cluster& cluster, Workload& workload) {
     is_blocked = true;
   }
   return is_blocked;
+}
+
+std::uint64_t count_allowed_slots(Cluster& cluster, NodeId server) {
+  const auto is_on_server = [&](const auto& replica) { return NodeId{replica.server()} == server; };
+  std::uint64_t slot_count = 1;  // For the server's own metadata.
+  for (const auto& [id, record] : cluster.get_metadata().get_volumes()) {
+    const proto::Volume& volume = record.volume();
+    const bool is_former = std::ranges::any_of(volume.retained(), is_on_server) ||
+                           std::ranges::any_of(volume.delete_orders(), is_on_server);
+    if (is_former || std::ranges::any_of(volume.members(), is_on_server)) {
+      const auto snapshot_count = std::ranges::count_if(
+          cluster.get_monitor().get_model(id).get_snapshots(),
+          [&](const auto& entry) { return is_former || !entry.second.is_deleted; });
+      slot_count += 1 + snapshot_count;
+    }
+  }
+  return slot_count;
 }
 
 }  // namespace catena::sim

@@ -68,11 +68,11 @@ std::string describe_client_message(const Message& message) {
                        describe_header("SessionReply", *reply), reply->session_token,
                        std::to_underlying(reply->status), reply->generation);
   }
-  if (message.type == MessageType::kReadRequest) {
+  if (message.type == MessageType::kReadRequest || message.type == MessageType::kChainRead) {
     const auto request = get_header<ReadRequest>(message);
-    return fmt::format("{} id={:x} first_block={} block_count={}",
-                       describe_header("ReadRequest", request), request.request_id,
-                       request.first_block, request.block_count);
+    const char* name = message.type == MessageType::kChainRead ? "ChainRead" : "ReadRequest";
+    return fmt::format("{} id={:x} first_block={} block_count={}", describe_header(name, request),
+                       request.request_id, request.first_block, request.block_count);
   }
   const auto reply = get_header<ReadReply>(message);
   return fmt::format("{} id={:x} status={}", describe_header("ReadReply", reply), reply.request_id,
@@ -110,6 +110,7 @@ std::string describe_body(const Message& message) {
     case MessageType::kWriteRequest:
     case MessageType::kWriteReply:
     case MessageType::kReadRequest:
+    case MessageType::kChainRead:
     case MessageType::kReadReply:
       return describe_client_message(message);
     case MessageType::kAppend:

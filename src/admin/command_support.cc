@@ -107,6 +107,12 @@ void print_table(const std::vector<TableRow>& rows) {
   }
 }
 
+void print_warning(const std::string& warning) {
+  if (!warning.empty()) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
+
 std::string format_count(std::uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }

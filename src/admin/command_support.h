@@ -63,6 +63,9 @@ using TableRow = std::vector<std::string>;
 // Aligns the columns. Replaces control characters, so that no name can act on the terminal.
 void print_table(const std::vector<TableRow>& rows);
 
+// Prints `warning` on the standard error, unless it is empty.
+void print_warning(const std::string& warning);
+
 // Returns for example "1 volume" or "2 volumes".
 std::string format_count(std::uint64_t count, std::string_view noun);
 // Returns "-" for an empty list.

@@ -64,6 +64,7 @@ void add_list_command(CLI::App& group) {
                       std::to_string(snapshot.clone_count()), snapshot.state()});
     }
     context.is_json ? json.print() : print_table(rows);
+    print_warning(list.warning());
     return {};
   });
 }

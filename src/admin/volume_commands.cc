@@ -63,12 +63,6 @@ std::string format_health(const admin::VolumeInfo& volume) {
                                      : fmt::format("{} ({})", volume.health(), volume.io_problem());
 }
 
-void print_warning(const std::string& warning) {
-  if (!warning.empty()) {
-    fmt::print(stderr, "warning: {}\n", warning);
-  }
-}
-
 void print_volume(const admin::Request& /*request*/, const admin::Response& response) {
   const admin::VolumeInfo& volume = response.volume();
   std::vector<TableRow> rows({
@@ -352,8 +346,17 @@ void add_confirm_command(CLI::App& group) {
   command.app.add_flag_callback(
       "--accept-loss", [=] { confirm->set_accept_loss(true); },
       "Also if the server's disk may be an old copy, which loses the later writes");
-  command.set_printer([=](const auto&, const auto&) {
-    fmt::print("Volume {} resumes from {}\n", confirm->name(), confirm->server());
+  command.set_action([=](const CommandContext& context, admin::Request& request) -> Status {
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+    context.report(response,
+                   fmt::format("Volume {} resumes from {}", confirm->name(), confirm->server()));
+    if (confirm->accept_loss()) {
+      admin::Request query;
+      query.mutable_show_volume()->set_name(confirm->name());
+      const Result<admin::Response> shown = context.client.call(query);
+      print_warning(shown ? shown->volume().data_loss() : shown.error().message);
+    }
+    return {};
   });
 }
 
@@ -370,6 +373,9 @@ void print_salvage_report(const admin::Request& request, const admin::Response& 
   if (report.lacks_last_writes()) {
     rows.push_back(
         {"Lost:", "every write since that server left the chain or its disk was copied"});
+  }
+  if (!report.lost_snapshots().empty()) {
+    rows.push_back({"Lost:", report.lost_snapshots() + "; a clone of a lost snapshot gets EIO"});
   }
   rows.push_back({"Effect:", "a block whose last write is lost reads as older data or as zeroes"});
   if (!report.divergent_servers().empty()) {
@@ -402,6 +408,8 @@ void add_salvage_command(CLI::App& group) {
       "Salvage it; without this flag the command only reports");
   command.app.add_flag_callback(
       "--force", [=] { salvage->set_force(true); }, "Also if an NBD client is connected");
+  command.app.add_option("--server", *salvage->mutable_server(),
+                         "Continue from this server's divergent replica, and discard the others");
   command.set_printer(print_salvage_report);
 }
 

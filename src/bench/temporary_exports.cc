@@ -25,7 +25,7 @@ Status TemporaryExports::add_export(VolumeTarget& target) {
   request.mutable_create_nvme_export()->set_host(kHostName);
   CATENA_ASSIGN_OR_RETURN(const admin::Response response, client_.call(request));
   volume_names_.push_back(target.name);
-  target.subsystem_nqn = response.nvme_export().subsystem_nqn();
+  target.export_name = response.nvme_export().subsystem_nqn();
   return {};
 }
 

@@ -22,7 +22,8 @@ struct VolumeTarget {
   std::string name;
   VolumeLabel label;
   std::optional<VolumeState> state;  // Without it, data of any earlier run is accepted.
-  std::string subsystem_nqn;         // Only for NVMe.
+  // If not empty, it is opened instead of `name`: a subsystem NQN, or a snapshot or clone.
+  std::string export_name;
 };
 
 struct WeightedSize {

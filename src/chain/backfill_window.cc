@@ -1,6 +1,7 @@
 #include "chain/backfill_window.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "base/block.h"
 #include "base/probe.h"
@@ -17,10 +18,11 @@ constexpr double kMaxSize = 16.0 * kMiB;
 constexpr double kIncreaseShare = 1.0 / 16;
 constexpr double kDecreaseFactor = 0.7;
 
-// A probe is late if its round trip exceeds the minimum by a quarter and this delay.
+// A probe is late if its round trip exceeds the minimum by a quarter, and this delay or the jitter.
 constexpr Duration kMaxQueueDelay = 400us;
-// Fewer consecutive late probes are jitter, and not a queue.
-constexpr std::uint32_t kMinLateProbeCount = 2;
+constexpr std::size_t kGuestLatencyCount = 64;
+// A queue delays every probe that is in flight, and at least this many in a row.
+constexpr std::size_t kMinLateProbeCount = 2;
 constexpr Duration kProbeTimeout = 250ms;
 constexpr Duration kIdleTimeout = 1s;  // After it, a large window says nothing about the network.
 
@@ -53,6 +55,19 @@ void BackfillWindow::record_reply(NodeId receiver, double byte_count) {
   if (!expiry_timer_.is_running()) {
     expiry_timer_.start(kProbeTimeout, [this] { expire_probes(); });
   }
+}
+
+void BackfillWindow::record_guest_latency(Duration latency) {
+  if (loop_.get_time() <= send_time_ + kIdleTimeout) {
+    return;
+  }
+  guest_latencies_.push_back(latency);
+  if (guest_latencies_.size() > kGuestLatencyCount) {
+    guest_latencies_.pop_front();
+  }
+  std::vector latencies(guest_latencies_.begin(), guest_latencies_.end());
+  std::ranges::sort(latencies);
+  jitter_ = latencies[(latencies.size() - 1) / 2] - latencies.front();
 }
 
 void BackfillWindow::set_disk_slow(bool is_slow) {
@@ -93,13 +108,14 @@ void BackfillWindow::update_size(const Probe& probe, Duration round_trip, bool i
   const TimePoint now = probe.send_time + round_trip;
   MinimumLatency& minimum = minimum_round_trips_[probe.receiver];
   minimum.add_sample(round_trip, now);
-  const bool is_late =
-      is_receiver_slow || round_trip > (minimum.get_value() * 5 / 4) + kMaxQueueDelay;
+  const bool is_late = is_receiver_slow || round_trip > (minimum.get_value() * 5 / 4) +
+                                                            std::max(kMaxQueueDelay, jitter_);
   late_probe_count_ = is_late ? late_probe_count_ + 1 : 0;
   if (!is_late && 2 * in_flight_bytes_ >= size_) {
     const double increase = kMinSize + (kIncreaseShare * size_);
     size_ = std::min(size_ + (increase * std::min(probe.byte_count / size_, 1.0)), kMaxSize);
-  } else if (late_probe_count_ >= kMinLateProbeCount && probe.send_time >= decrease_time_) {
+  } else if (late_probe_count_ >= std::max(kMinLateProbeCount, probes_.size()) &&
+             probe.send_time >= decrease_time_) {
     count_probe("chain.backfill_window_decreased");
     size_ = std::max(size_ * kDecreaseFactor, kMinSize);
     decrease_time_ = now;

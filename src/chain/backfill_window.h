@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 
 #include "base/minimum_latency.h"
@@ -12,7 +13,8 @@ namespace catena {
 
 // Limits the background bytes that one server has in the network, so that they use spare capacity
 // and form no queue in front of guest I/O. A probe follows each reply on its connection, and the
-// window shrinks while the probes' round trips exceed the path's minimum
+// window shrinks while the probes' round trips exceed the path's minimum by more than guests'
+// latency varies without them
 // (journal/design/backfill-congestion.md).
 class BackfillWindow {
  public:
@@ -23,6 +25,8 @@ class BackfillWindow {
   [[nodiscard]] std::uint64_t get_size() const { return static_cast<std::uint64_t>(size_); }
   // Call it right after sending `byte_count` bytes to `receiver` on Lane::kBulk.
   void record_reply(NodeId receiver, double byte_count);
+  // Takes the latency of one guest write on one link of its chain.
+  void record_guest_latency(Duration latency);
   // A slow disk closes this window, and counts as congestion for the senders to this server.
   void set_disk_slow(bool is_slow);
 
@@ -49,6 +53,9 @@ class BackfillWindow {
   std::uint64_t next_probe_id_;
   std::map<std::uint64_t, Probe> probes_;
   std::map<NodeId, MinimumLatency> minimum_round_trips_;
+
+  std::deque<Duration> guest_latencies_;  // The latest from before the current replies.
+  Duration jitter_{};                     // Their median less their minimum.
 
   std::uint32_t late_probe_count_ = 0;  // Consecutive ones.
   TimePoint decrease_time_;

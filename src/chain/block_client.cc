@@ -17,7 +17,8 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
                       query.volume, query.layer.layout_index);
   }
   if (reply.is_failed() || reply.next_block() <= query.range.begin ||
-      reply.next_block() > query.range.end) {
+      reply.next_block() > query.range.end ||
+      std::cmp_greater(reply.snapshot_deletions().kept_size(), kMaxSnapshotCount)) {
     return make_failure();
   }
   FetchedBlocks fetched{decode_intervals(reply.covered_versions()).intersect(query.versions),
@@ -49,6 +50,7 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
   } else {
     return make_failure();
   }
+  fetched.snapshot_deletions = reply.snapshot_deletions();
   fetched.has_read_error = reply.has_read_error();
   fetched.commit_index = reply.commit_index();
   if (reply.next_covered_version() > query.first_covered_version) {

@@ -298,6 +298,9 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
   // Coverage may have shrunk during the scan.
   *reply.message.mutable_covered_versions() =
       encode_intervals(covered_versions.intersect(log->get_coverage()));
+  if (auto deletions = log->find_snapshot_deletions(request.message.layout_index())) {
+    *reply.message.mutable_snapshot_deletions() = std::move(*deletions);
+  }
   reply.message.set_is_failed(false);
   reply.message.set_commit_index(request.commit_index);
   reply.message.set_next_covered_version(request.next_covered_version);

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "wire/codec.h"
+#include "wire/data_queue.h"
 #include "wire/write_codec.h"
 
 namespace catena {
@@ -106,7 +107,26 @@ void ChainMember::handle_owner_answer(const proto::OwnerQuery& answer) {
 
 void ChainMember::handle_read(NodeId gateway, const ReadRequest& request,
                               std::optional<ReadView> view) {
-  reader_.handle_request(gateway, request, view);
+  reader_.handle_request(gateway, request, view, /*needs_leases=*/true);
+}
+
+void ChainMember::handle_chain_read(NodeId sender, const ChainRead& read,
+                                    std::optional<ReadView> view) {
+  if (sender != (position_.is_head() ? read.gateway : position_.get_predecessor())) {
+    return;
+  }
+  if (position_.is_tail()) {
+    count_probe("chain.read_passed_every_member");
+    reader_.handle_request(read.gateway, read.request, view, /*needs_leases=*/false);
+    return;
+  }
+  // On the data lane it shares packets with commits and with TCP's acknowledgments of records.
+  const NodeId successor = position_.get_successor();
+  const bool is_congested = has_long_data_queue(context_.transport, successor);
+  context_.transport.send(successor, is_congested ? Lane::kControl : Lane::kData,
+                          MessageType::kChainRead, get_object_bytes(read),
+                          view ? Buffer::copy_from(get_object_bytes(*view)) : Buffer());
+  context_.commit_queue.flush(successor);
 }
 
 void ChainMember::handle_snapshot_request(NodeId sender, proto::SnapshotRequest request) {

@@ -6,6 +6,7 @@
 #include "chain/reader.h"
 #include "chain/replicator.h"
 #include "chain/sequencer.h"
+#include "wire/chain_read.h"
 
 namespace catena {
 
@@ -45,6 +46,7 @@ class ChainMember {
   // The head has answered a request that this member relayed.
   void handle_relayed_reply() { unanswered_relay_time_.reset(); }
   void handle_read(NodeId gateway, const ReadRequest& request, std::optional<ReadView> view);
+  void handle_chain_read(NodeId sender, const ChainRead& read, std::optional<ReadView> view);
   void handle_snapshot_request(NodeId sender, proto::SnapshotRequest request);
   void handle_progress(NodeId sender, const Progress& progress, std::optional<Record> record);
   void handle_commit(NodeId sender, const Commit& commit);

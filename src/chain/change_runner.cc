@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "chain/log_transfer.h"
 #include "wire/codec.h"
 #include "wire/volume_record.h"
 
@@ -20,8 +21,8 @@ constexpr Duration kStandbyInterval = 1s;
 
 }  // namespace
 
-ChangeRunner::ChangeRunner(ChainContext& context, const ReplicaLog& log,
-                           proto::DelegatedChange change, NodeId writer, LocalHandler local_handler)
+ChangeRunner::ChangeRunner(ChainContext& context, ReplicaLog& log, proto::DelegatedChange change,
+                           NodeId writer, LocalHandler local_handler)
     : context_(context),
       log_(log),
       local_handler_(std::move(local_handler)),
@@ -72,9 +73,13 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
     return;
   }
   Participant& participant = *coordinator_.find_participant(sender);
+  // A server of version 0.2.1 ignores the seal in a probe.
+  const bool is_seal_report =
+      step_ == Request::SEAL ||
+      (step_ == Request::PROBE && !participant.was_member && reply.has_seal());
   const bool is_done =
       reply.result() == proto::ChangeReply::DONE &&
-      (step_ != Request::SEAL ||
+      (!is_seal_report ||
        coordinator_.handle_seal_report(participant, reply.seal(), context_.loop.get_time()));
   if (is_done || (step_ == Request::ACTIVATE && !participant.was_member)) {
     if (step_ == Request::PREPARE) {
@@ -135,8 +140,18 @@ bool ChangeRunner::takes_part(const Participant& participant) const {
   if (is_exclusion_) {
     return coordinator_.is_member(participant);
   }
-  return step_ <= Request::SEAL ||
-         coordinator_.is_member(participant) != (step_ == Request::RECORD);
+  if (step_ <= Request::SEAL) {
+    return step_ == Request::PROBE ? participant.server != context_.self : !participant.report;
+  }
+  return coordinator_.is_member(participant) != (step_ == Request::RECORD);
+}
+
+// A LogReply does not name its base index, and a standby runner's may differ from the leader's.
+bool ChangeRunner::should_send_log(const Participant& participant) const {
+  return step_ == Request::PREPARE && !is_standby_ && timeout_count_ == 0 &&
+         !participant.was_member && coordinator_.get_log()->source == context_.self &&
+         get_usable_index(participant.report->status(), get_previous_epoch()) <
+             coordinator_.get_log()->last_index;
 }
 
 proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) const {
@@ -152,10 +167,12 @@ proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) 
         *request.add_peers() = peer.member;
       }
     }
+    *request.mutable_seal() = coordinator_.make_seal(participant);
   } else if (step_ == Request::SEAL) {
     *request.mutable_seal() = coordinator_.make_seal(participant);
   } else if (step_ == Request::PREPARE) {
     *request.mutable_prepare() = coordinator_.make_prepare();
+    request.set_is_log_announced(should_send_log(participant));
   } else if (step_ >= Request::RECORD && !is_forwarding_) {
     *request.mutable_decision() = make_decision();
   }
@@ -274,6 +291,16 @@ void ChangeRunner::send_requests() {
     } else {
       send_protobuf(context_.transport, participant.server, Lane::kData,
                     MessageType::kChangeRequest, make_request(participant));
+    }
+    if (should_send_log(participant)) {
+      const Reconciliation& source_log = *coordinator_.get_log();
+      serve_log_request(context_.transport, participant.server,
+                        {.volume = log_.get_volume(),
+                         .epoch = get_epoch(),
+                         .base_index = source_log.base_index,
+                         .first_index = source_log.base_index + 1,
+                         .last_index = source_log.last_index},
+                        log_);
     }
   }
 }

@@ -15,7 +15,8 @@ namespace catena {
 //
 // Each step waits for all of its participants. The members make the decision durable in place of
 // the config service, and all of them are sealed, so no lease needs to expire. If a joining server
-// fails before the decision, the old members continue in the next epoch.
+// fails before the decision, the old members continue in the next epoch. A joining server is sealed
+// by its probe, which interrupts nothing, and gets the records that it lacks with its Prepare.
 //
 // A standby runner finishes a change that the leader runs, if every old member answers. The leader
 // and other members may decide the same epoch, so it never reverts, and gives up unless it reaches
@@ -31,8 +32,8 @@ class ChangeRunner {
 
   // `local_handler` receives the requests to this server. `writer` is the gateway that is told the
   // new chain, or kNone.
-  ChangeRunner(ChainContext& context, const ReplicaLog& log, proto::DelegatedChange change,
-               NodeId writer, LocalHandler local_handler);
+  ChangeRunner(ChainContext& context, ReplicaLog& log, proto::DelegatedChange change, NodeId writer,
+               LocalHandler local_handler);
   ChangeRunner(const ChangeRunner&) = delete;
   ChangeRunner& operator=(const ChangeRunner&) = delete;
   ~ChangeRunner() = default;
@@ -60,6 +61,7 @@ class ChangeRunner {
   using Step = proto::ChangeRequest::Step;
 
   [[nodiscard]] bool takes_part(const Participant& participant) const;
+  [[nodiscard]] bool should_send_log(const Participant& participant) const;
   [[nodiscard]] proto::ChangeRequest make_request(const Participant& participant) const;
   [[nodiscard]] bool can_replace_leader() const;
   [[nodiscard]] bool has_full_member() const;
@@ -75,7 +77,7 @@ class ChangeRunner {
   void handle_join_failure(NodeId server, bool is_out_of_space);
 
   ChainContext& context_;
-  const ReplicaLog& log_;
+  ReplicaLog& log_;
   std::set<NodeId> gateways_;
   LocalHandler local_handler_;
   proto::Volume record_;  // Of the previous epoch.

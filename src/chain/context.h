@@ -7,7 +7,6 @@
 #include "base/lifetime.h"
 #include "chain/block_client.h"
 #include "chain/commit_queue.h"
-#include "chain/contention_monitor.h"
 #include "chain/forwarding_policy.h"
 #include "chain/request_memory.h"
 #include "chain/space_ledger.h"
@@ -34,6 +33,8 @@ class ReplicaHost {
   // store is durable, so a report never describes state that a crash could undo.
   virtual proto::ServerReports& get_reports() = 0;
   virtual void report_status(VolumeId volume) = 0;
+  // The same for a status that no guest waits for. It may wait for other reports to share a packet.
+  virtual void report_background_status(VolumeId volume) = 0;
   // Watches the members of every stalled chain.
   virtual PeerMonitor& get_peer_monitor() = 0;
 };
@@ -66,7 +67,6 @@ struct ChainContext {
   BlockClient block_client{loop, transport};
   CommitQueue commit_queue{loop, transport};
   ForwardingPolicy forwarding{forward_after_sync};
-  ContentionMonitor contention;
   ChainMetrics metrics;
   std::uint64_t ungranted_bandwidth = kMinUngrantedBandwidth;  // See proto::HeartbeatReply.
   std::uint64_t status_sequence = 0;

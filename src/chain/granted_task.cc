@@ -82,6 +82,7 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
                         callback = std::move(callback)](Result<FetchedBlocks> fetched) mutable {
     if (fetched) {
       context_.metrics.received_recovery_bytes += fetched->batch.blocks.data.size();
+      log_.add_snapshot_deletions(fetched->snapshot_deletions);
       if (fetched->has_continuation) {
         continue_query(query, *fetched);
         attempt_count = 1;

@@ -48,14 +48,19 @@ void serve_log_request(Transport& transport, NodeId sender, const LogRequest& re
 }
 
 LogFetcher::LogFetcher(ChainContext& context, ReplicaLog& log, proto::Prepare prepare,
-                       Completion completion)
+                       bool is_reply_announced, Completion completion)
     : context_(context),
       log_(log),
       prepare_(std::move(prepare)),
       completion_(std::move(completion)),
       timer_(context.loop) {
   context_.transport.set_address(NodeId{prepare_.source()}, prepare_.source_address());
-  send_request();
+  if (is_reply_announced) {
+    attempt_count_ = 1;
+    start_timer();
+  } else {
+    send_request();
+  }
 }
 
 void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body) {
@@ -139,6 +144,10 @@ void LogFetcher::send_request() {
       .first_index = std::max<LogIndex>(log_.get_last_index(), prepare_.base_index()) + 1,
       .last_index = prepare_.last_index()};
   context_.transport.send(source, Lane::kData, MessageType::kLogRequest, get_object_bytes(request));
+  start_timer();
+}
+
+void LogFetcher::start_timer() {
   timer_.start(kRetryInterval, [this] { handle_timeout(kRetryInterval); });
 }
 

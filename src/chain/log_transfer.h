@@ -21,13 +21,16 @@ class LogFetcher {
   // The completion may destroy the fetcher.
   using Completion = std::move_only_function<void(Status)>;
 
-  LogFetcher(ChainContext& context, ReplicaLog& log, proto::Prepare prepare, Completion completion);
+  // `is_reply_announced` says that the source sends its first reply without a request.
+  LogFetcher(ChainContext& context, ReplicaLog& log, proto::Prepare prepare,
+             bool is_reply_announced, Completion completion);
 
   void handle_reply(NodeId sender, const LogReply& reply, Buffer body);
 
  private:
   [[nodiscard]] Status validate_snapshot_table(const SnapshotTable& table) const;
   void send_request();
+  void start_timer();
   void handle_timeout(Duration waited);
   void complete(Status status);
 

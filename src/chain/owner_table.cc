@@ -9,7 +9,10 @@
 namespace catena {
 namespace {
 
-static_assert(sizeof(OwnerTable::State) == 208);
+static_assert(sizeof(OwnerTable::State) == 200);
+static_assert(sizeof(OwnerTable::State) +
+                  (OwnerTable::kMaxReaderGatewayCount * sizeof(OwnerTable::Client)) <=
+              sizeof(OwnerTable::Encoding));
 static_assert(std::has_unique_object_representations_v<OwnerTable::State>);
 
 proto::Writer describe_client(const OwnerTable::Client& client) {
@@ -26,11 +29,18 @@ std::optional<OwnerTable> OwnerTable::decode(ByteSpan bytes) {
   OwnerTable table;
   if (bytes.size() >= sizeof(State::kMagic) &&
       std::memcmp(bytes.data(), &State::kMagic, sizeof(State::kMagic)) == 0) {
-    if (bytes.size() != sizeof(State)) {
+    if (bytes.size() < sizeof(State)) {
       return std::nullopt;
     }
     table.sessions_.reset();
     std::memcpy(static_cast<void*>(&table.state_), bytes.data(), sizeof(State));
+    const ByteSpan clients = bytes.subspan(sizeof(State));
+    if (table.state_.listed_client_count > kMaxReaderGatewayCount ||
+        clients.size() != table.state_.listed_client_count * sizeof(Client)) {
+      return std::nullopt;
+    }
+    table.newest_clients_.resize(table.state_.listed_client_count);
+    std::ranges::copy(clients, std::as_writable_bytes(std::span(table.newest_clients_)).begin());
     return table;
   }
   table.sessions_ = SessionTable::decode(bytes);
@@ -42,7 +52,9 @@ ByteSpan OwnerTable::encode(Encoding& encoding) const {
     return sessions_->encode(encoding);
   }
   std::memcpy(encoding.data(), &state_, sizeof(State));
-  return std::span(encoding).first(sizeof(State));
+  const ByteSpan clients = std::as_bytes(std::span(newest_clients_));
+  std::ranges::copy(clients, encoding.begin() + sizeof(State));
+  return std::span(encoding).first(sizeof(State) + clients.size());
 }
 
 void OwnerTable::apply(const Record& record) {
@@ -119,8 +131,9 @@ ReplyStatus OwnerTable::check_writer(const WriteRequest& request) const {
   return sessions_->is_fenced(*session) ? ReplyStatus::kFenced : ReplyStatus::kOk;
 }
 
-NodeId OwnerTable::find_reader_gateway() const {
-  return may_be_reader(state_.newest_client.number) ? state_.newest_client.gateway : NodeId::kNone;
+bool OwnerTable::is_new_reader_gateway(NodeId gateway) const {
+  return newest_clients_.empty() || newest_clients_.back().gateway != gateway ||
+         !may_be_reader(newest_clients_.back().number);
 }
 
 void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
@@ -131,8 +144,12 @@ void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
       *status.mutable_owner() = describe_owner();
       status.add_session_gateways(status.owner().gateway());
     }
-    status.set_reader_gateway(std::to_underlying(find_reader_gateway()));
-    status.set_has_other_reader_gateways(may_be_reader(state_.other_gateway_client_number));
+    for (const Client& client : newest_clients_) {
+      if (may_be_reader(client.number)) {
+        status.add_reader_gateways(std::to_underlying(client.gateway));
+      }
+    }
+    status.set_has_unlisted_readers(may_be_reader(state_.unlisted_client_number));
     return;
   }
   if (const Session* writer = sessions_->find_writer()) {
@@ -191,10 +208,16 @@ void OwnerTable::end_sessions(LogIndex index) {
 }
 
 void OwnerTable::add_client(NodeId gateway) {
-  if (gateway != state_.newest_client.gateway) {
-    state_.other_gateway_client_number = state_.newest_client.number;
+  const auto obsolete = std::ranges::remove_if(newest_clients_, [&](const Client& client) {
+    return client.gateway == gateway || !may_be_reader(client.number);
+  });
+  newest_clients_.erase(obsolete.begin(), obsolete.end());
+  if (newest_clients_.size() < kMaxReaderGatewayCount) {
+    newest_clients_.push_back({.number = state_.client_count, .gateway = gateway});
+  } else {
+    state_.unlisted_client_number = state_.client_count;
   }
-  state_.newest_client = {.number = state_.client_count, .gateway = gateway};
+  state_.listed_client_count = newest_clients_.size();
 }
 
 bool OwnerTable::may_be_reader(std::uint64_t client_number) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <optional>
 
@@ -55,10 +57,11 @@ class OwnerTable {
 
     std::uint32_t owner_never_expires = 0;
 
-    // A client that only reads leaves no other trace, and its gateway may be down.
-    Client newest_client;
-    std::uint64_t other_gateway_client_number = 0;  // The highest of any other gateway.
+    std::uint64_t listed_client_count = 0;     // The size of newest_clients_.
+    std::uint64_t unlisted_client_number = 0;  // The highest for which newest_clients_ had no room.
   };
+
+  static constexpr std::size_t kMaxReaderGatewayCount = 48;
 
   using Encoding = SessionTable::Encoding;
 
@@ -83,8 +86,8 @@ class OwnerTable {
   [[nodiscard]] bool has_applied(const RecordTag& tag) const;
   // Returns kOk if the write may be appended next.
   [[nodiscard]] ReplyStatus check_writer(const WriteRequest& request) const;
-  // Returns the gateway of the newest client, or kNone if that is outdated or has written last.
-  [[nodiscard]] NodeId find_reader_gateway() const;
+  // Returns whether the status would change if a client were opened on `gateway`.
+  [[nodiscard]] bool is_new_reader_gateway(NodeId gateway) const;
   void fill_status(proto::ReplicaStatus& status) const;
 
   // The remaining functions require that the sessions have ended.
@@ -111,6 +114,9 @@ class OwnerTable {
 
   std::optional<SessionTable> sessions_{std::in_place};
   State state_;
+  // One for each gateway, in the order of their numbers, and stored after state_. A client that
+  // only reads leaves no other trace, and its gateway may be down.
+  absl::InlinedVector<Client, 1> newest_clients_;
 };
 
 }  // namespace catena

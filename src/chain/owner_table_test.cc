@@ -165,18 +165,41 @@ TEST_F(OwnerTableTest, StatusNamesTheGatewaysOfReadersUntilAWriterOutdatesThem) 
   const auto get_readers = [this] {
     proto::ReplicaStatus status;
     table_.fill_status(status);
-    return std::pair(NodeId{status.reader_gateway()}, status.has_other_reader_gateways());
+    EXPECT_FALSE(status.has_unlisted_readers());
+    std::vector<NodeId> gateways;
+    for (const std::uint32_t id : status.reader_gateways()) {
+      gateways.push_back(NodeId{id});
+    }
+    return gateways;
   };
   end_sessions();
-  EXPECT_EQ(get_readers(), std::pair(NodeId::kNone, false));
+  EXPECT_EQ(get_readers(), std::vector<NodeId>());
   open_client();
   open_client();
-  EXPECT_EQ(get_readers(), std::pair(kFirstGateway, false));
+  EXPECT_EQ(get_readers(), std::vector{kFirstGateway});
   open_client(kSecondGateway);
   open_client(kSecondGateway);
-  EXPECT_EQ(get_readers(), std::pair(kSecondGateway, true));
+  EXPECT_EQ(get_readers(), (std::vector{kFirstGateway, kSecondGateway}));
   acquire_and_write(open_client());
-  EXPECT_EQ(get_readers(), std::pair(NodeId::kNone, false));
+  EXPECT_EQ(get_readers(), std::vector<NodeId>());
+}
+
+TEST_F(OwnerTableTest, ReadersBeyondTheLimitAreReportedUntilAWriterOutdatesThem) {
+  const auto get_status = [this] {
+    proto::ReplicaStatus status;
+    table_.fill_status(status);
+    return status;
+  };
+  end_sessions();
+  for (std::uint32_t number = 1; number <= OwnerTable::kMaxReaderGatewayCount + 1; ++number) {
+    EXPECT_FALSE(get_status().has_unlisted_readers());
+    open_client(make_node_id(Role::kGateway, number));
+  }
+  EXPECT_EQ(get_status().reader_gateways_size(), OwnerTable::kMaxReaderGatewayCount);
+  EXPECT_TRUE(get_status().has_unlisted_readers());
+  acquire_and_write(open_client());
+  EXPECT_EQ(get_status().reader_gateways_size(), 0);
+  EXPECT_FALSE(get_status().has_unlisted_readers());
 }
 
 TEST_F(OwnerTableTest, TruncatedEncodingIsRefused) {

@@ -120,11 +120,12 @@ template <typename Tag>
 void OwnershipHandler::append_tag(const Tag& tag) {
   Record record;
   set_tag(record, tag);
-  const NodeId reader_gateway = table_.find_reader_gateway();
-  append(std::move(record));
   // The config service learns from the status who owns the volume, and where it is read.
-  if (tag.kind == RecordKind::kOpenClient ? table_.find_reader_gateway() != reader_gateway
-                                          : tag.kind != RecordKind::kBarrier) {
+  const bool is_reported = tag.kind == RecordKind::kOpenClient
+                               ? table_.is_new_reader_gateway(get_tag<OwnerTag>(record).gateway)
+                               : tag.kind != RecordKind::kBarrier;
+  append(std::move(record));
+  if (is_reported) {
     replicator_.wait_for_commit(log_.get_last_index(),
                                 [this] { context_.host.report_status(position_.volume); });
   }

@@ -43,9 +43,9 @@ bool is_valid(const ReadRequest& request, bool has_view) {
 }
 
 // Returns the versions after the first snapshot of `view` and through the second.
-std::optional<Interval> find_versions(const SnapshotTable& table, const ReadView& view) {
-  const proto::Snapshot* since = table.find_by_id(view.since_snapshot_id);
-  const proto::Snapshot* last = table.find_by_id(view.snapshot_id);
+std::optional<Interval> find_versions(const ReplicaLog& log, const ReadView& view) {
+  const proto::Snapshot* since = log.find_readable_snapshot(view.since_snapshot_id);
+  const proto::Snapshot* last = log.find_readable_snapshot(view.snapshot_id);
   if ((since == nullptr && view.since_snapshot_id != 0) ||
       (last == nullptr && view.snapshot_id != 0)) {
     return std::nullopt;
@@ -73,7 +73,7 @@ Reader::Reader(ChainContext& context, const ChainPosition& position, const Repli
       repairer_(repairer) {}
 
 void Reader::handle_request(NodeId gateway, const ReadRequest& request,
-                            std::optional<ReadView> view) {
+                            std::optional<ReadView> view, bool needs_leases) {
   const ClientKey key(gateway, request.client_id);
   auto entry = clients_.find(key);
   if (entry != clients_.end() &&
@@ -98,10 +98,11 @@ void Reader::handle_request(NodeId gateway, const ReadRequest& request,
   }
   Client& client = entry->second;
   client.unanswered_reads.push_back({request.request_id, std::move(memory)});
-  auto fetch = [this, gateway, request, view, previous_request_time = last_request_time_] {
-    start_fetch({gateway, request, view, previous_request_time});
+  auto fetch = [this, gateway, request, view, previous_request_time = last_request_time_,
+                needs_leases] {
+    start_fetch({gateway, request, view, previous_request_time, needs_leases});
   };
-  client.needs_request = true;
+  client.needs_request |= needs_leases;
   update_client(entry);
   const bool is_live =
       !view || (view->snapshot_id == 0 && request.kind != ReadKind::kSnapshotTable);
@@ -223,7 +224,7 @@ void Reader::start_fetch(Read read) {
       ->memory = std::move(memory);
   const SnapshotTable& table = log_.get_snapshot_table();
   const std::optional<Interval> versions =
-      read.view ? find_versions(table, *read.view) : kVersionRange;
+      read.view ? find_versions(log_, *read.view) : kVersionRange;
   read.table_index = log_.get_layout().index;
   read.view_reply.has_parent = versions && table.has_parent(versions->end - 1) ? 1 : 0;
   if (!versions) {
@@ -236,7 +237,7 @@ void Reader::start_fetch(Read read) {
     fetch_data(std::move(read), versions->end - 1);
   } else if (read.request.kind == ReadKind::kSnapshotTable) {
     read.block_count = read.request.block_count;
-    read.payload.data = Buffer::copy_from(to_bytes(table.encode()));
+    read.payload.data = Buffer::copy_from(to_bytes(log_.make_reported_table().SerializeAsString()));
     handle_fetched(std::move(read));
   } else {
     fetch_intervals(std::move(read), *versions);
@@ -246,17 +247,12 @@ void Reader::start_fetch(Read read) {
 void Reader::fetch_data(Read read, LogIndex view_index) {
   const Interval range = get_range(read.request);
   const TimePoint start_time = context_.loop.get_time();
-  replicator_.record_request(read.request.block_count, start_time);
   repairer_.read_repairing(
       view_index, range,
       lifetime_.guard(
           [this, start_time, read = std::move(read)](Result<ReadResult> result) mutable {
-            const TimePoint now = context_.loop.get_time();
-            context_.metrics.read_latencies.add_latency(now - start_time);
+            context_.metrics.read_latencies.add_latency(context_.loop.get_time() - start_time);
             if (result) {
-              context_.contention.record_read(result->blocks.data.size(), now - start_time, now);
-              read.contention = context_.contention.get_read_contention(
-                  now - start_time, result->disk_request_count, now);
               read.block_count = read.request.block_count;
               read.payload = std::move(result->blocks);
               if (read.view_reply.has_parent != 0) {
@@ -304,7 +300,8 @@ void Reader::handle_fetched(Read read) {
   if (read.view && read.status != ReplyStatus::kRetryLater &&
       read.table_index != log_.get_layout().index) {
     count_probe("chain.read_repeated_for_layout");
-    start_fetch({read.gateway, read.request, read.view, read.previous_request_time});
+    start_fetch(
+        {read.gateway, read.request, read.view, read.previous_request_time, read.needs_leases});
     return;
   }
   // Damage to the block map may have been found while the data was fetched.
@@ -312,7 +309,7 @@ void Reader::handle_fetched(Read read) {
     read = read.make_refusal();
   }
   const auto entry = find_client(read);
-  if (read.status == ReplyStatus::kRetryLater) {
+  if (read.status == ReplyStatus::kRetryLater || !read.needs_leases) {
     answer(entry->second, read);
   } else {
     entry->second.fetched_reads.push_back(std::move(read));
@@ -335,7 +332,7 @@ void Reader::answer(Client& client, const Read& read) {
   ++context_.metrics.read_count;
   context_.metrics.read_bytes += read.payload.data.size();
   send_read_reply(context_.transport, read.gateway, read.request, read.status, read.block_count,
-                  read.payload, read.contention,
+                  read.payload,
                   read.view && read.status == ReplyStatus::kOk ? &read.view_reply : nullptr);
 }
 

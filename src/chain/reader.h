@@ -22,14 +22,16 @@ namespace catena {
 //
 // The leases must have been requested after the read arrived. The epoch was then active during the
 // read even if a clock has stopped, as in a paused virtual host. A client has one round of requests
-// in flight, and the reads that arrive meanwhile share the next.
+// in flight, and the reads that arrive meanwhile share the next. A ChainRead needs no
+// lease, because it has passed every other member.
 class Reader {
  public:
   Reader(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
          Replicator& replicator, BlockRepairer& repairer);
 
   // Ignores a copy of a request that is still unanswered.
-  void handle_request(NodeId gateway, const ReadRequest& request, std::optional<ReadView> view);
+  void handle_request(NodeId gateway, const ReadRequest& request, std::optional<ReadView> view,
+                      bool needs_leases);
   void handle_lease_grant(NodeId sender, const Lease& lease);
   // Repeats the requests that are in flight.
   void repeat_lease_requests();
@@ -46,15 +48,16 @@ class Reader {
     ReadRequest request;
     std::optional<ReadView> view;
     TimePoint previous_request_time;  // `last_request_time_` at the read's arrival.
+    bool needs_leases = true;
     ReplyStatus status = ReplyStatus::kOk;
     std::uint64_t block_count = 0;
     BlockData payload;
-    Contention contention = Contention::kNone;
     LogIndex table_index = 0;  // When the fetch began.
     ViewReply view_reply;
 
     [[nodiscard]] Read make_refusal() const {
-      return {gateway, request, view, previous_request_time, ReplyStatus::kRetryLater};
+      return {
+          gateway, request, view, previous_request_time, needs_leases, ReplyStatus::kRetryLater};
     }
   };
 

@@ -97,12 +97,13 @@ proto::SealReport Replica::make_seal_report(Epoch epoch) {
 }
 
 void Replica::handle_prepare(const proto::Prepare& prepare) {
-  apply_prepare(prepare, [this, epoch = prepare.epoch()](const Status& status) {
+  apply_prepare(prepare, false, [this, epoch = prepare.epoch()](const Status& status) {
     report_prepare(epoch, status);
   });
 }
 
-void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completion completion) {
+void Replica::apply_prepare(const proto::Prepare& command, bool is_log_announced,
+                            LogFetcher::Completion completion) {
   const proto::Prepare& prepare = fetched_prepare_ && fetched_prepare_->epoch() == command.epoch()
                                       ? *fetched_prepare_
                                       : command;
@@ -170,7 +171,7 @@ void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completio
     fetched_prepare_ = std::make_unique<proto::Prepare>(prepare);
   }
   log_fetcher_ = std::make_unique<LogFetcher>(
-      context_, *log_, prepare,
+      context_, *log_, prepare, is_log_announced,
       [this, epoch, previous_epoch = prepare.previous_epoch(), may_discard = prepare.may_discard(),
        completion = std::move(completion)](const Status& status) mutable {
         log_fetcher_.reset();
@@ -178,7 +179,7 @@ void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completio
           count_probe("chain.replica_before_forgotten_revert_discarded");
           spdlog::warn("volume={} is emptied: {}", volume_, status.error().message);
           remove_log();
-          apply_prepare(*fetched_prepare_, std::move(completion));
+          apply_prepare(*fetched_prepare_, false, std::move(completion));
           return;
         }
         if (status) {
@@ -225,16 +226,21 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
   for (const proto::Member& member : volume.members()) {
     context_.transport.set_address(NodeId{member.server()}, member.address());
   }
-  context_.store.sync(seal_lifetime_.guard([this, position = std::move(*position)]() mutable {
-    if (member_) {
-      member_->handle_volume_update();
-    } else {
-      member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_);
-      refusal_times_.reset();
-      held_requests_.run_handlers();
-    }
-    context_.host.report_status(volume_);
-  }));
+  context_.store.sync(seal_lifetime_.guard(
+      [this, position = std::move(*position), is_delegated = decision != nullptr]() mutable {
+        if (member_) {
+          member_->handle_volume_update();
+        } else {
+          member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_);
+          refusal_times_.reset();
+          held_requests_.run_handlers();
+        }
+        if (is_delegated) {
+          context_.host.report_background_status(volume_);
+        } else {
+          context_.host.report_status(volume_);
+        }
+      }));
 }
 
 void Replica::handle_delegated_change(const proto::DelegatedChange& change) {
@@ -299,9 +305,9 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
       apply_seal(request.seal());
       break;
     case proto::ChangeRequest::PREPARE:
-      apply_prepare(request.prepare(), [=, this](const Status& status) {
+      apply_prepare(request.prepare(), request.is_log_announced(), [=, this](const Status& status) {
         if (is_reported) {
-          context_.host.report_status(volume_);
+          context_.host.report_background_status(volume_);
         }
         send_reply(status);
       });
@@ -310,7 +316,7 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
       if (log_ && request.epoch() == sealed_epoch_) {
         log_->set_decision(request.decision());
         if (is_reported) {
-          context_.host.report_status(volume_);
+          context_.host.report_background_status(volume_);
         }
       }
       break;
@@ -581,6 +587,9 @@ void Replica::answer_probe(NodeId head, proto::ChangeRequest probe, int remainin
   }
   if (is_connected) {
     probe_timer_.cancel();
+    if (probe.has_seal()) {
+      apply_seal(probe.seal());
+    }
     send_change_reply(head, probe.epoch(), probe.step(), {});
   } else if (remaining_poll_count > 0) {
     probe_timer_.start(kConnectionPollInterval, [=, this, probe = std::move(probe)]() mutable {
@@ -600,7 +609,7 @@ void Replica::send_change_reply(NodeId head, Epoch epoch, proto::ChangeRequest::
   } else if (step == proto::ChangeRequest::PREPARE && epoch != get_prepared_epoch()) {
     reply.set_result(has_error(status, ErrorCode::kNoSpace) ? proto::ChangeReply::OUT_OF_SPACE
                                                             : proto::ChangeReply::FAILED);
-  } else if (step == proto::ChangeRequest::SEAL) {
+  } else if (step <= proto::ChangeRequest::SEAL && epoch == sealed_epoch_) {
     *reply.mutable_seal() = make_seal_report(epoch);
   } else if (log_) {
     reply.set_is_full(log_->is_full());

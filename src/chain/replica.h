@@ -94,7 +94,8 @@ class Replica {
   void apply_seal(const proto::Seal& seal);
   [[nodiscard]] proto::SealReport make_seal_report(Epoch epoch);
   // Does not run `completion` if an earlier call is still fetching records.
-  void apply_prepare(const proto::Prepare& command, LogFetcher::Completion completion);
+  void apply_prepare(const proto::Prepare& command, bool is_log_announced,
+                     LogFetcher::Completion completion);
   void apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision);
   static void end_task(std::unique_ptr<GrantedTask>& task);
   void complete_prepare(Epoch epoch, Epoch previous_epoch);

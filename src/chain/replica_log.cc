@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "chain/snapshot_deletions.h"
 #include "chain/snapshot_record.h"
 #include "wire/codec.h"
 #include "wire/repeated_field.h"
@@ -143,6 +144,40 @@ void ReplicaLog::commit_snapshot_record() {
   } else {
     store_commit_index();
   }
+}
+
+void ReplicaLog::add_snapshot_deletions(const proto::SnapshotDeletions& deletions) {
+  if (!has_applied_deletions(snapshot_table_.get_message(), deletions)) {
+    count_probe("chain.snapshot_deletions_stored");
+    *metadata_.mutable_snapshot_deletions() =
+        merge_deletions(metadata_.snapshot_deletions(), deletions);
+    store_metadata();
+  }
+}
+
+std::optional<proto::SnapshotDeletions> ReplicaLog::find_snapshot_deletions(
+    LogIndex layout_index) const {
+  if (layout_.index <= layout_index && !metadata_.has_snapshot_deletions()) {
+    return std::nullopt;
+  }
+  return merge_deletions(make_deletions(snapshot_table_.get_message()),
+                         metadata_.snapshot_deletions());
+}
+
+const proto::Snapshot* ReplicaLog::find_readable_snapshot(SnapshotId id) const {
+  const proto::Snapshot* snapshot = snapshot_table_.find_by_id(id);
+  return snapshot == nullptr || is_deleted(metadata_.snapshot_deletions(), *snapshot) ? nullptr
+                                                                                      : snapshot;
+}
+
+proto::SnapshotTable ReplicaLog::make_reported_table() const {
+  proto::SnapshotTable table = snapshot_table_.get_message();
+  for (proto::Snapshot& snapshot : *table.mutable_snapshots()) {
+    if (is_deleted(metadata_.snapshot_deletions(), snapshot)) {
+      snapshot.set_is_hidden(true);
+    }
+  }
+  return table;
 }
 
 void ReplicaLog::attach_parent() {
@@ -344,6 +379,11 @@ void ReplicaLog::store_snapshot_table() {
   OwnerTable::Encoding encoding;
   store_->commit_layout(volume_, commit_index_, owner_table_.encode(encoding), layout_,
                         snapshot_table_.encode());
+  if (metadata_.has_snapshot_deletions() &&
+      has_applied_deletions(snapshot_table_.get_message(), metadata_.snapshot_deletions())) {
+    metadata_.clear_snapshot_deletions();
+    store_metadata();
+  }
   // The scrub has not read the layer that has merged into its current one.
   if (layout_.get_layer_bounds(scrub_cursor_.version).end >
       previous.get_layer_bounds(scrub_cursor_.version).end) {

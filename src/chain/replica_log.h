@@ -73,6 +73,15 @@ class ReplicaLog {
   [[nodiscard]] LogIndex get_pending_table_index() const {
     return last_table_record_index_ > commit_index_ ? last_table_record_index_ : LogIndex{0};
   }
+  // The following four concern the deletions of a later table; see snapshot_deletions.h.
+  void add_snapshot_deletions(const proto::SnapshotDeletions& deletions);
+  // Returns those that a replica with `layout_index` may lack, if there are any.
+  [[nodiscard]] std::optional<proto::SnapshotDeletions> find_snapshot_deletions(
+      LogIndex layout_index) const;
+  // Returns null for a snapshot that is missing or deleted.
+  [[nodiscard]] const proto::Snapshot* find_readable_snapshot(SnapshotId id) const;
+  // Returns the table with the deleted snapshots hidden, so that the config leader removes them.
+  [[nodiscard]] proto::SnapshotTable make_reported_table() const;
   // Makes the replica one of a clone. Does nothing once a record is committed.
   void attach_parent();
 

@@ -14,6 +14,8 @@ namespace {
 constexpr std::uint64_t kMaxCreditDemand = 1U << 15U;
 // Bounds the memory that delayed commits pin, and the work of applying them at once.
 constexpr std::uint64_t kMaxDelayedBlockCount = 32;
+// Credit that runs low twice within this time is doubled. Idle credit is released after as long.
+constexpr Duration kCreditGrowthInterval = 1s;
 
 struct AppendHeader {
   Progress progress;
@@ -55,7 +57,6 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
   probe_number_ = std::max(probe_number_, progress.probe_number);
   predecessor_durable_index_ = std::max(predecessor_durable_index_, progress.durable_index);
   awaited_index_ = std::max(awaited_index_, progress.awaited_index);
-  predecessor_contention_ = progress.contention;
 
   if (record && record->index == log_.get_last_index() + 1 && has_record_space()) {
     append(std::move(*record));
@@ -134,11 +135,10 @@ void Replicator::append(Record record) {
   if (position_.is_head()) {
     credit_minimum_ = 0;
   }
-  largest_unsynced_block_count_ =
-      std::max<std::uint64_t>(largest_unsynced_block_count_, record.blocks.get_block_count());
   log_.append(std::move(record));
   if (position_.is_head() && needs_prompt_commit(log_.get_records().back())) {
     awaited_index_ = log_.get_last_index();
+    grow_credit_window();
   }
   schedule_flush();
 }
@@ -208,8 +208,7 @@ Progress Replicator::make_progress() const {
           .credit_demand = credit_demand_,
           .credit_minimum = credit_minimum_,
           .probe_number = probe_number_,
-          .resend_count = resend_count_,
-          .contention = get_contention()};
+          .resend_count = resend_count_};
 }
 
 std::uint64_t Replicator::get_remaining_credit() const {
@@ -221,11 +220,31 @@ std::uint64_t Replicator::get_remaining_credit() const {
 // New blocks must not spend the credit of a full store, which has the space for overwrites.
 bool Replicator::needs_new_credit_round() const { return has_overwrite_credit_ && may_allocate(); }
 
+bool Replicator::is_credit_low() const {
+  return log_.get_uncommitted_blocks() >= get_remaining_credit();
+}
+
 // Only the tail has to learn promptly that an ordinary write is committed. The other members need a
 // commit to answer the gateway, to release trimmed space, or to renew credit before it runs out.
 bool Replicator::needs_prompt_commit(const Record& record) const {
   return get_tag(record).reply_server != position_.members.back() || record.blocks.data.empty() ||
-         log_.get_uncommitted_blocks() >= std::min(kMaxDelayedBlockCount, get_remaining_credit());
+         log_.get_uncommitted_blocks() >= kMaxDelayedBlockCount || is_credit_low();
+}
+
+// The standing credit of a small store lasts for few writes, so most would need a prompt commit.
+// The new demand travels with the record.
+void Replicator::grow_credit_window() {
+  const std::uint64_t window = log_.get_uncommitted_blocks() + get_remaining_credit();
+  if (!is_credit_low() || window >= 2 * kMaxDelayedBlockCount) {
+    return;
+  }
+  const TimePoint now = context_.loop.get_time();
+  if (std::exchange(low_credit_time_, now) > now - kCreditGrowthInterval && may_allocate() &&
+      !context_.ledger.is_credit_scarce()) {
+    count_probe("chain.credit_window_grown");
+    credit_demand_ =
+        std::max(credit_demand_, static_cast<std::uint16_t>(std::bit_floor(2 * window)));
+  }
 }
 
 void Replicator::await_commit(LogIndex index) {
@@ -249,20 +268,14 @@ void Replicator::start_credit_round(std::uint32_t round) {
 void Replicator::start_sync() {
   syncing_index_ = log_.get_last_index();
   const TimePoint start_time = context_.loop.get_time();
-  const std::uint64_t block_count = std::exchange(largest_unsynced_block_count_, 0);
-  if (block_count != 0) {
-    record_request(block_count, start_time);
-  }
-  context_.store.sync_volume(
-      position_.volume, lifetime_.guard([this, index = syncing_index_, block_count, start_time] {
-        const TimePoint now = context_.loop.get_time();
-        context_.contention.record_sync(block_count * kBlockSize, now - start_time, now);
-        context_.metrics.sync_latencies.add_latency(now - start_time);
-        context_.forwarding.record_sync(now - start_time);
-        local_contention_ = context_.contention.get_contention(now - start_time, now);
-        local_durable_index_ = index;
-        schedule_flush();
-      }));
+  context_.store.sync_volume(position_.volume,
+                             lifetime_.guard([this, index = syncing_index_, start_time] {
+                               const TimePoint now = context_.loop.get_time();
+                               context_.metrics.sync_latencies.add_latency(now - start_time);
+                               context_.forwarding.record_sync(now - start_time);
+                               local_durable_index_ = index;
+                               schedule_flush();
+                             }));
 }
 
 bool Replicator::forward_new_records() {
@@ -297,8 +310,7 @@ void Replicator::commit_through(LogIndex index) {
       break;
     }
     if (get_tag(record).reply_server == context_.self) {
-      acknowledge_record(context_.transport, position_.volume, position_.epoch, record,
-                         get_contention());
+      acknowledge_record(context_.transport, position_.volume, position_.epoch, record);
     }
   }
   request_commit_message(log_.get_commit_index() < awaited_index_ ||

@@ -49,10 +49,6 @@ class Replicator {
   }
   // Returns whether the store can take another uncommitted record of this volume.
   [[nodiscard]] bool has_record_space() const;
-  // Tells the server's ContentionMonitor of a read or write of this volume.
-  void record_request(std::uint64_t block_count, TimePoint now) {
-    context_.contention.record_request(block_count * kBlockSize, last_large_request_time_, now);
-  }
 
   // The remaining functions are for the head.
 
@@ -91,16 +87,15 @@ class Replicator {
   enum class CommitNeed : std::uint8_t { kNone, kDelayable, kUrgent };
 
   [[nodiscard]] Progress make_progress() const;
-  [[nodiscard]] Contention get_contention() const {
-    return std::max(local_contention_, predecessor_contention_);
-  }
   [[nodiscard]] bool may_allocate_locally() const;
   [[nodiscard]] bool may_successors_allocate() const {
     return !successor_state_ || successor_state_->may_allocate != 0;
   }
   [[nodiscard]] std::uint64_t get_remaining_credit() const;
   [[nodiscard]] bool needs_new_credit_round() const;
+  [[nodiscard]] bool is_credit_low() const;
   [[nodiscard]] bool needs_prompt_commit(const Record& record) const;
+  void grow_credit_window();
   void start_credit_round(std::uint32_t round);
   void start_sync();
   // Returns whether it forwarded a record.
@@ -127,11 +122,6 @@ class Replicator {
   LogIndex awaited_index_ = 0;  // The last record whose commit this or an earlier member needs.
   std::multimap<LogIndex, Callback> commit_waiters_;
 
-  std::uint64_t largest_unsynced_block_count_ = 0;
-  TimePoint last_large_request_time_ = TimePoint::min();
-  Contention local_contention_ = Contention::kNone;
-  Contention predecessor_contention_ = Contention::kNone;
-
   std::optional<TimePoint> sample_time_;  // Of the probe that measures a round trip.
   std::uint16_t resend_count_ = 0;
   // Set while the predecessor must be told to resend: the resend_count of its last message.
@@ -142,7 +132,8 @@ class Replicator {
   std::uint32_t credit_round_ = 0;
   std::uint16_t credit_demand_ = 0;
   std::uint16_t credit_minimum_ = 0;
-  bool has_overwrite_credit_ = false;  // In this round, a member has been full.
+  TimePoint low_credit_time_ = TimePoint::min();  // Of the last write that left the credit low.
+  bool has_overwrite_credit_ = false;             // In this round, a member has been full.
   std::uint32_t probe_number_ = 0;
   std::optional<Commit> successor_state_;  // Its latest answer in this round.
   TombstoneFetcher tombstone_fetcher_;
@@ -150,8 +141,8 @@ class Replicator {
   Backoff refill_backoff_{1ms, 100ms};
 
   bool is_flush_scheduled_ = false;
-  bool must_probe_successor_ = true;
-  CommitNeed commit_need_ = CommitNeed::kUrgent;
+  bool must_probe_successor_ = false;
+  CommitNeed commit_need_ = CommitNeed::kUrgent;  // Each epoch starts with an unrequested Commit.
   Lifetime lifetime_;
 };
 

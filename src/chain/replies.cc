@@ -68,8 +68,7 @@ void send_reply(Transport& transport, NodeId receiver, const proto::OwnershipRep
   send_protobuf(transport, receiver, Lane::kData, MessageType::kOwnershipReply, reply);
 }
 
-void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, const Record& record,
-                        Contention contention) {
+void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, const Record& record) {
   const RecordTag tag = get_tag(record);
   if (!tag.is_write()) {  // Only a head of release 0.2.1 names a reply server for it.
     send_session_reply(transport, tag.gateway,
@@ -91,7 +90,6 @@ void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, cons
        .commit_index = record.index,
        .gateway = tag.gateway,
        .operation = is_zero ? Operation::kZero : Operation::kWrite,
-       .contention = contention,
        .is_version_2 = static_cast<std::uint8_t>(tag.kind == RecordKind::kSessionWrite ||
                                                  tag.kind == RecordKind::kSessionZero)});
 }
@@ -107,14 +105,13 @@ void send_owner_query(Transport& transport, const proto::OwnerQuery& query) {
 
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count, const BlockData& payload,
-                     Contention contention, const ViewReply* view_reply) {
+                     const ViewReply* view_reply) {
   const ReadReply reply{.volume = request.volume,
                         .epoch = request.epoch,
                         .request_id = request.request_id,
                         .block_count = block_count,
                         .status = status,
-                        .retry_after_ms = get_retry_after_ms(status),
-                        .contention = contention};
+                        .retry_after_ms = get_retry_after_ms(status)};
   struct Header {
     ReadReply reply;
     ViewReply view_reply;

@@ -26,16 +26,14 @@ void send_refusal(Transport& transport, NodeId receiver, const Request& request,
 }
 
 // Tells the gateway of `record`, which names this server as its reply server, that it is committed.
-void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, const Record& record,
-                        Contention contention);
+void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, const Record& record);
 // Sends `query` to each connected shard of its gateway.
 void send_owner_query(Transport& transport, const proto::OwnerQuery& query);
 
 // `block_count` is the number of blocks that `payload` describes.
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count = 0,
-                     const BlockData& payload = {}, Contention contention = Contention::kNone,
-                     const ViewReply* view_reply = nullptr);
+                     const BlockData& payload = {}, const ViewReply* view_reply = nullptr);
 
 // Returns the status for an error of BlockRepairer.
 inline ReplyStatus get_failed_read_status(const Error& error) {

@@ -16,7 +16,7 @@ constexpr std::uint64_t kMinFreePercent = 8;
 }  // namespace
 
 proto::SnapshotSummary summarize_snapshots(const Store& store, const ReplicaLog& log) {
-  const proto::SnapshotTable& table = log.get_snapshot_table().get_message();
+  const proto::SnapshotTable table = log.make_reported_table();
   proto::SnapshotSummary summary;
   summary.set_table_index(table.index());
   summary.set_needs_parent(log.get_layout().has_parent);
@@ -151,7 +151,7 @@ void SnapshotHandler::report_after_commit(LogIndex index, const Status& status) 
     report.set_volume_id(log_.get_volume());
     report.set_epoch(queued->request.epoch());
     report.set_request_id(queued->request.request_id());
-    *report.mutable_table() = log_.get_snapshot_table().get_message();
+    *report.mutable_table() = log_.make_reported_table();
     *report.mutable_summary() = summarize_snapshots(context_.store, log_);
     if (!status) {
       report.set_error_code(std::to_underlying(status.error().code));

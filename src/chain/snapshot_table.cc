@@ -44,6 +44,7 @@ Result<SnapshotTable> SnapshotTable::decode(std::string_view bytes) {
   SnapshotTable table(message.has_parent());
   table.table_.set_index(message.index());
   table.table_.set_forgotten_revert_index(message.forgotten_revert_index());
+  table.table_.set_last_snapshot_id(message.last_snapshot_id());
   *table.table_.mutable_discarded_versions() =
       encode_intervals(decode_intervals(message.discarded_versions()));
   for (const proto::Snapshot& stored : message.snapshots()) {
@@ -161,6 +162,7 @@ Status SnapshotTable::apply_change(LogIndex index, const Change& change) {
   auto& snapshots = *table_.mutable_snapshots();
   if (change.has_create()) {
     *snapshots.Add() = make_snapshot(change.create(), index, table_.has_parent());
+    table_.set_last_snapshot_id(std::max(table_.last_snapshot_id(), change.create().id()));
   } else if (change.has_hide_id()) {
     std::ranges::find(snapshots, change.hide_id(), &proto::Snapshot::id)->set_is_hidden(true);
   } else if (change.has_delete_id()) {

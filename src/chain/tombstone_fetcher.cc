@@ -59,6 +59,7 @@ void TombstoneFetcher::install_tombstones(Result<FetchedBlocks> fetched) {
     return;
   }
   count_probe("chain.tombstones_fetched_without_grant");
+  log_.add_snapshot_deletions(fetched->snapshot_deletions);
   const LayerCursor cursor = prepare_tombstone_batch(log_, *fetched);
   context_.store.install(log_.get_volume(), std::move(fetched->batch), 0,
                          lifetime_.guard([this, cursor](const Status& status) {

@@ -104,7 +104,9 @@ Reconciliation ChangeCoordinator::choose_log(const Reconciliation& longest_log) 
   if (std::ranges::count(get_members(), longest_log.source, &Participant::server) != 0) {
     return longest_log;
   }
-  const Reconciliation of_members = find_longest_log(get_members(), record_->epoch());
+  Reconciliation of_members = find_longest_log(get_members(), record_->epoch());
+  // A rollback at a lower index would take what the leaving member has committed for discarded.
+  of_members.base_index = longest_log.base_index;
   const LogIndex required_index = has_running_witness(get_members(), record_->epoch())
                                       ? longest_log.base_index
                                       : longest_log.last_index;

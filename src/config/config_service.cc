@@ -252,6 +252,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       transport_.send(sender, Lane::kData, MessageType::kPong, {}, body);
     } else if (sender == leader_id_ && type == MessageType::kPong) {
       status_.clear_unanswered_probe_count();
+    } else if (leader_ && type == MessageType::kPong) {
+      leader_->handle_pong(sender);
     }
   }
 

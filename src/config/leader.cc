@@ -12,7 +12,6 @@
 namespace catena::config {
 namespace {
 
-constexpr Duration kSmallRequestWindow = 400ms;  // More than a heartbeat interval.
 // A leader that has found no rollback in this time refuses a rebuild.
 constexpr Duration kRollbackDetectionTime = 3s;
 constexpr Duration kMaxScheduleDelay = 250ms;
@@ -106,15 +105,11 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   if (heartbeat.incarnation() == server.previous_incarnation && !is_unreachable(server)) {
     return reply;
   }
-  if (heartbeat.has_small_requests()) {
-    small_request_time_ = zone_.get_time();
-  }
   if (heartbeat.hop_latency_ns() != 0) {
     components_.chains.handle_latency_sample(sender, Duration(heartbeat.hop_latency_ns()));
   }
   reply.set_ungranted_bandwidth(zone_.scheduler.get_ungranted_bandwidth());
   reply.set_is_space_expected(zone_.scheduler.is_space_expected(server.id));
-  reply.set_zone_has_small_requests(small_request_time_ > zone_.get_time() - kSmallRequestWindow);
   components_.apply_heartbeat(sender, std::move(heartbeat));
   *reply.mutable_health_policy() = zone_.health.make_policy(sender);
   reply.set_needs_registration(needs_registration(server));

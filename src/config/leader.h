@@ -43,6 +43,11 @@ class Leader {
   void handle_health_report(NodeId observer, proto::HealthReport report) {
     components_.health.handle_health_report(observer, std::move(report));
   }
+  void handle_pong(NodeId server) {
+    if (zone_.health.find_server(server) != nullptr) {
+      components_.health.handle_pong(server);
+    }
+  }
   void handle_gateway_stalls(const StalledVolumes& stalls) {
     components_.chains.handle_gateway_stalls(stalls);
   }
@@ -109,7 +114,6 @@ class Leader {
   bool has_heard_all_servers_ = false;  // Or has waited long enough for them.
   std::unique_ptr<Rebuild> rebuild_;
   AdminDispatcher admin_;
-  TimePoint small_request_time_ = TimePoint::min();  // When a heartbeat last reported any.
   TimePoint schedule_time_ = kDistantPast;
   TimePoint tick_time_;
   PeriodicTask tick_task_;

@@ -70,6 +70,10 @@ void add_local_options(CLI::App& command, drill::DrillOptions& options) {
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
   command.add_option("--volumes", options.volume_count, "Default: 200 replicas for each server");
+  command
+      .add_option("--snapshot-volumes", options.snapshot_volume_count,
+                  "Additional volumes that are snapshotted and cloned every second")
+      ->check(CLI::Range(0, 200));
   add_usage_option(command, options.usage);
   add_workload_options(command, options.workload);
   add_duration_option(command, "--warmup", options.warmup_duration,

@@ -182,6 +182,14 @@ Status Drill::remove_servers(const NodeNames& servers) {
   return {};
 }
 
+Status Drill::skip_servers(const NodeNames& servers) {
+  admin::Request request;
+  request.mutable_skip_servers()->mutable_servers()->Assign(servers.begin(), servers.end());
+  record_.skip_seconds = record_event(fmt::format("skip {} servers", servers.size()));
+  CATENA_RETURN_IF_ERROR(client_.call(request));
+  return {};
+}
+
 Status Drill::wait_for_new_leader(std::uint64_t term) {
   CATENA_RETURN_IF_ERROR(monitor_->wait_for_status(
       [&](const admin::ClusterStatus& status) { return status.config().term() > term; },

@@ -46,6 +46,7 @@ class Drill {
   Status restart_nodes(const NodeNames& nodes);
   Status add_servers(std::uint32_t count);
   Status remove_servers(const NodeNames& servers);
+  Status skip_servers(const NodeNames& servers);
 
   // Waits until a leader later than `term` answers.
   Status wait_for_new_leader(std::uint64_t term);

@@ -1,11 +1,9 @@
 #include "drill/fault_targets.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <map>
-#include <optional>
 #include <set>
 
 #include "drill/record.h"
@@ -13,13 +11,6 @@
 
 namespace catena::drill {
 namespace {
-
-std::optional<std::size_t> parse_index(const std::string& name, std::string_view prefix) {
-  std::size_t index = 0;
-  const bool is_valid =
-      name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &index);
-  return is_valid ? std::optional(index) : std::nullopt;
-}
 
 bool is_target(const admin::ChainMemberInfo& member, const std::set<std::string>& targets) {
   return targets.contains(member.server()) || targets.contains(member.rack());
@@ -96,7 +87,7 @@ void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames
     const bool has_target = std::ranges::any_of(
         volume.chain(),
         [&](const admin::ChainMemberInfo& member) { return is_target(member, names); });
-    if (const auto index = parse_index(volume.name(), prefix);
+    if (const auto index = parse_volume_index(volume.name(), prefix);
         index && *index < labels.size() && has_target) {
       bench::VolumeLabel& label = labels[*index];
       label.group = std::max<std::uint32_t>(label.group,

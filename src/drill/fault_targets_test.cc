@@ -22,6 +22,14 @@ admin::VolumeInfo make_volume(const std::string& name, const std::vector<int>& s
   return volume;
 }
 
+TEST(FaultTargetsTest, EveryVolumeOfSeveralBatchesHasItsOwnIndex) {
+  const auto targets = VolumeSet{"drill-", 200'001, kBlockSize, {"uri"}}.list_targets();
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    ASSERT_EQ(parse_volume_index(targets[index].name, "drill-"), index);
+  }
+  EXPECT_EQ(parse_volume_index("drill-source-1", "drill-"), std::nullopt);
+}
+
 TEST(FaultTargetsTest, LabelsVolumesByTheirMembersOnFailingServersAndRacks) {
   const std::vector volumes = {make_volume("v0", {4, 5, 6}), make_volume("v1", {1, 2, 4}),
                                make_volume("v2", {4, -1}), make_volume("v3", {1, -4}),

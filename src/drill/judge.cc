@@ -20,6 +20,7 @@ constexpr double kMaxCopyRatio = 1.2;
 constexpr double kMaxHealSeconds = 60;
 constexpr double kMaxFastHealSeconds = 20;
 constexpr double kMaxRestartSeconds = 5;
+constexpr double kMaxSkipSeconds = 2;
 constexpr double kMaxMissedFraction = 0.05;  // Above it, only the published deadline applies.
 constexpr double kSettleSeconds = 3;         // The leader revises its first deadline.
 
@@ -39,10 +40,13 @@ void check_correctness(const DrillRecord& record, Checks& checks) {
       [](const bench::VolumeReport& volume) { return volume.request_count > 0; });
   checks.push_back(
       {"correctness", "No wrong read, lost write or error",
-       fmt::format("{} wrong, {} errors, {} ENOSPC, {} unanswered in {} requests to {} volumes{}",
+       fmt::format("{} wrong, {} errors, {} ENOSPC, {} unanswered in {} requests to {} volumes{}{}",
                    failures.wrong_read_count, failures.error_count, failures.no_space_count,
                    failures.unanswered_count,
                    record.load.sum_windows().get_combined_latency().count, reached_count,
+                   record.snapshot_round_count == 0 ? ""
+                                                    : fmt::format(", and {} snapshots with a clone",
+                                                                  record.snapshot_round_count),
                    failures.messages.empty() ? "" : "; " + failures.messages.front()),
        reached_count > 0 && !failures.has_any() &&
            (record.is_filling || failures.no_space_count == 0)});
@@ -58,7 +62,7 @@ std::pair<double, double> get_baseline_halves(const DrillRecord& record) {
 
 void check_latency(const DrillRecord& record, Checks& checks) {
   const std::vector<Phase> phases = list_phases(record);
-  if (phases.empty()) {
+  if (phases.empty() || record.skip_seconds) {
     return;
   }
   Check& check = checks.emplace_back(Check{
@@ -117,6 +121,25 @@ void check_resume(const DrillRecord& record, Checks& checks) {
                                 get_quantile(stalls, 0.99), get_quantile(stalls, 1), stalls.size()),
                     !stalls.empty() && get_quantile(stalls, 0.99) <= p99_limit &&
                         get_quantile(stalls, 1) <= limit});
+}
+
+// A volume resumes with the command or with its next request, whichever is later.
+void check_skip(const DrillRecord& record, Checks& checks) {
+  if (!record.skip_seconds) {
+    return;
+  }
+  std::vector<double> delays;
+  for (const bench::VolumeReport& volume : record.load.volumes) {
+    const double begin_seconds = to_seconds(volume.longest_stall_start);
+    const double end_seconds = begin_seconds + to_seconds(volume.longest_stall);
+    if (volume.group == kTouched && end_seconds > *record.skip_seconds) {
+      delays.push_back(end_seconds - std::max(begin_seconds, *record.skip_seconds));
+    }
+  }
+  checks.push_back({"skip", "Volumes with two returned members resume within 2 s of `server skip`",
+                    fmt::format("p99 {:.2f} s, longest {:.2f} s, over {} volumes",
+                                get_quantile(delays, 0.99), get_quantile(delays, 1), delays.size()),
+                    !delays.empty() && get_quantile(delays, 1) <= kMaxSkipSeconds});
 }
 
 // Returns the time from the start of `period` until no volume had fewer than two copies.
@@ -381,9 +404,9 @@ void check_leaks(const DrillRecord& record, Checks& checks) {
 std::vector<Check> judge_drill(const DrillRecord& record) {
   Checks checks;
   for (const auto add_checks :
-       {check_correctness, check_latency, check_resume, check_server_faults, check_outage,
-        check_heal_time, check_restart, check_deadlines, check_budgets, check_budget_use,
-        check_free_space, check_config, check_leaks}) {
+       {check_correctness, check_latency, check_resume, check_skip, check_server_faults,
+        check_outage, check_heal_time, check_restart, check_deadlines, check_budgets,
+        check_budget_use, check_free_space, check_config, check_leaks}) {
     add_checks(record, checks);
   }
   return checks;

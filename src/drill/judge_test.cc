@@ -103,6 +103,23 @@ std::string get_verdict(const DrillRecord& record, std::string_view key) {
   return check == checks.end() ? "absent" : check->get_verdict();
 }
 
+// Volume 0 has waited since before the command, and resumes `delay` after it.
+void add_skip(DrillRecord& record, Duration delay) {
+  record.outage.reset();
+  record.skip_seconds = 15;
+  record.load.volumes[0].longest_stall_start = 10s;
+  record.load.volumes[0].longest_stall = 5s + delay;
+}
+
+TEST(JudgeTest, SkipCountsFromTheCommandOrALaterRequest) {
+  DrillRecord record = make_record(FaultKind::kRestart);
+  add_skip(record, 2s);
+  record.load.volumes[2].longest_stall_start = 17s;
+  EXPECT_THAT(list_failed_keys(record), IsEmpty());
+  record.load.volumes[2].longest_stall = 2001ms;
+  EXPECT_THAT(list_failed_keys(record), ElementsAre("skip"));
+}
+
 struct Violation {
   const char* key;
   std::function<void(DrillRecord&)> apply;
@@ -130,6 +147,8 @@ std::vector<Violation> list_violations() {
       {"resume",
        [](auto& record) { std::fill_n(record.load.volumes.begin(), 4, record.load.volumes[0]); }},
       {"resume", [](auto& record) { record.load.volumes = {record.load.volumes[1]}; }},
+      {"skip", [](auto& record) { add_skip(record, 2001ms); }},
+      {"skip", [](auto& record) { add_skip(record, -1s); }},
       {"new_copies", [](auto& record) { record.observations.new_copy_count = 1; }},
       {"new_copies", [](auto& record) { record.final_chains[1][0] = "storage-4"; }},
       {"copied_bytes", [](auto& record) { record.outage->missed_bytes = 7900; }},

@@ -66,7 +66,14 @@ Status LocalLoad::prepare(ExtraVolumes extra_volumes, DrillRecord& record) {
     CATENA_RETURN_IF_ERROR(wait_for_condition(is_prefill_reported, options_.heal_timeout,
                                               "the servers have reported the prefill"));
   }
-  return prepare_extra_volumes(extra_volumes);
+  CATENA_RETURN_IF_ERROR(prepare_extra_volumes(extra_volumes));
+  // It starts threads, so it comes after every LoadPool.
+  if (options_.snapshot_volume_count > 0) {
+    CATENA_ASSIGN_OR_RETURN(
+        snapshot_load_, SnapshotLoad::start(cluster_, {options_.snapshot_volume_count,
+                                                       volumes_.nbd_uris, options_.heal_timeout}));
+  }
+  return {};
 }
 
 Status LocalLoad::prepare_extra_volumes(ExtraVolumes extra_volumes) {
@@ -111,6 +118,11 @@ Status LocalLoad::start(TimePoint origin) {
 Status LocalLoad::stop(DrillRecord& record) {
   CATENA_ASSIGN_OR_RETURN(record.load, pool_->stop_load());
   record.failures.merge(record.load.failures);
+  if (snapshot_load_ != nullptr) {
+    const SnapshotLoadReport report = snapshot_load_->stop();
+    record.snapshot_round_count = report.round_count;
+    record.failures.merge(report.failures);
+  }
   return filling_pool_ != nullptr ? add_failures(filling_pool_->stop_load(), record) : Status();
 }
 

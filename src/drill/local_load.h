@@ -7,6 +7,7 @@
 #include "admin/admin_client.h"
 #include "drill/load_pool.h"
 #include "drill/record.h"
+#include "drill/snapshot_load.h"
 #include "drill/zone.h"
 
 namespace catena::drill {
@@ -53,6 +54,7 @@ class LocalLoad {
   std::vector<bench::VolumeLabel> labels_;
   std::unique_ptr<LoadPool> pool_;
   std::unique_ptr<LoadPool> filling_pool_;
+  std::unique_ptr<SnapshotLoad> snapshot_load_;
 };
 
 }  // namespace catena::drill

@@ -42,7 +42,8 @@ struct DrillOptions {
   NodeNames targets;                       // The servers that may fail; empty means all.
   std::vector<std::string> server_faults;  // For `slow-server`; empty means all.
 
-  std::uint64_t volume_count = 0;  // 0 means 200 replicas for each server.
+  std::uint64_t volume_count = 0;           // 0 means 200 replicas for each server.
+  std::uint64_t snapshot_volume_count = 0;  // See SnapshotLoad.
   double usage = kDefaultUsage;
   bench::Workload workload = make_default_workload(0);  // A rate of 0 means the scenario's.
   Duration warmup_duration{};                           // 0 means a quarter of the baseline.

@@ -115,13 +115,16 @@ struct DrillRecord {
   std::optional<Outage> outage;
   std::vector<ServerFault> server_faults;  // In time order.
   std::vector<Rejoin> rejoins;             // Only with `server_faults`.
+  std::optional<double>
+      skip_seconds;  // When `server skip` was sent, after a restart of all servers.
   bool has_separate_machines = false;
   bool is_filling = false;  // Tenants allocate space, and may get ENOSPC.
 
   bench::Report load;
-  bench::Failures failures;   // Of all loads, prefills and read-backs.
-  Observations observations;  // It has at least one status.
-  ChainMap initial_chains;    // Only for an outage.
+  bench::Failures failures;                // Of all loads, prefills and read-backs.
+  std::uint64_t snapshot_round_count = 0;  // See SnapshotLoad.
+  Observations observations;               // It has at least one status.
+  ChainMap initial_chains;                 // Only for an outage.
   ChainMap final_chains;
   std::optional<StoreAudit> audit;
 

@@ -78,6 +78,31 @@ Status run_restart(Drill& drill) {
   return finish_outage(drill, outage, begin_seconds);
 }
 
+// The missing servers share a rack, so every chain keeps two members.
+Status run_site_restart(Drill& drill) {
+  CATENA_ASSIGN_OR_RETURN(const NodeNames servers,
+                          drill.shuffle_servers(TargetChoice::kWholeRacks));
+  const std::size_t missing_count = std::min(drill.count_servers(0.01), servers.size());
+  const auto first_returning = servers.begin() + static_cast<std::ptrdiff_t>(missing_count);
+  const NodeNames missing(servers.begin(), first_returning);
+  const NodeNames returning(first_returning, servers.end());
+  CATENA_RETURN_IF_ERROR(drill.get_load().mark_targets(missing));
+  CATENA_RETURN_IF_ERROR(drill.measure_baseline());
+  CATENA_RETURN_IF_ERROR(drill.kill_nodes(servers));
+  CATENA_RETURN_IF_ERROR(drill.restart_nodes(returning));
+  CATENA_RETURN_IF_ERROR(drill.get_monitor().wait_for_status(
+      [&](const admin::ClusterStatus& status) {
+        return status.servers().up() + missing_count == status.servers().total();
+      },
+      drill.get_options().heal_timeout, "the restarted servers are up"));
+  drill.record_event("registered");
+  CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill));
+  CATENA_RETURN_IF_ERROR(drill.skip_servers(missing));
+  CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill));
+  CATENA_RETURN_IF_ERROR(drill.restart_nodes(missing));
+  return drill.wait_for_heal(drill.get_monitor().get_seconds());
+}
+
 // Kills and restarts a source and a destination of the running copies, and deletes volumes.
 Status interrupt_copies(Drill& drill) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus before, drill.get_status());
@@ -217,6 +242,9 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      [](Drill& drill) { return run_partition(drill, TargetChoice::kRandom, true); }},
     {"restart", "B", FaultKind::kRestart, "Kills and restarts four of every nine servers", 20s,
      ExtraVolumes::kNone, run_restart},
+    {"site-restart", "B-site", FaultKind::kReturn,
+     "Restarts all servers but 1%, which are skipped and return later", 10s, ExtraVolumes::kNone,
+     run_site_restart},
     {"return", "C", FaultKind::kReturn,
      "Servers return at 1%, 50% and 99% of their replacement; copies are interrupted", 4s,
      ExtraVolumes::kIdle, run_return},

@@ -1,5 +1,7 @@
 #include "drill/zone.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "base/assign_or_return.h"
@@ -11,6 +13,11 @@ namespace {
 constexpr std::uint64_t kMinVolumeSize = kGiB;
 constexpr std::uint64_t kMinBandwidth = 256 * kKiB;
 constexpr Duration kBulkTimeout = 5min;
+constexpr std::uint64_t kBatchSize = 100'000;
+
+std::string get_batch_prefix(const std::string& prefix, std::uint64_t index) {
+  return index < kBatchSize ? prefix : fmt::format("{}{}-", prefix, index / kBatchSize);
+}
 
 }  // namespace
 
@@ -18,9 +25,26 @@ std::vector<bench::VolumeTarget> VolumeSet::list_targets() const {
   std::vector<bench::VolumeTarget> targets;
   targets.reserve(count);
   for (std::uint64_t index = 0; index < count; ++index) {
-    targets.push_back({nbd_uris[index % nbd_uris.size()], prefix + std::to_string(index)});
+    targets.push_back({nbd_uris[index % nbd_uris.size()],
+                       get_batch_prefix(prefix, index) + std::to_string(index % kBatchSize)});
   }
   return targets;
+}
+
+std::optional<std::uint64_t> parse_volume_index(std::string_view name, std::string_view prefix) {
+  if (!name.starts_with(prefix)) {
+    return std::nullopt;
+  }
+  const std::string suffix(name.substr(prefix.size()));
+  const std::size_t separator = suffix.find('-');
+  const bool has_batch = separator != std::string::npos;
+  std::uint64_t batch = 0;
+  std::uint64_t index = 0;
+  if ((has_batch && !absl::SimpleAtoi(suffix.substr(0, separator), &batch)) ||
+      !absl::SimpleAtoi(has_batch ? suffix.substr(separator + 1) : suffix, &index)) {
+    return std::nullopt;
+  }
+  return (batch * kBatchSize) + index;
 }
 
 Result<admin::ClusterStatus> get_status(AdminClient& client) {
@@ -79,11 +103,13 @@ std::vector<Rejoin> list_rejoins(const std::vector<admin::VolumeInfo>& volumes,
 Status create_volumes(AdminClient& client, const VolumeSet& volumes) {
   admin::Request request;
   admin::CreateVolumeRequest& create = *request.mutable_create_volume();
-  create.set_name(volumes.prefix);
-  create.set_count(volumes.count);
   create.set_size_bytes(std::max(kMinVolumeSize, volumes.working_set_size));
   create.set_request_id(volumes.request_id);
-  CATENA_RETURN_IF_ERROR(client.call(request, kBulkTimeout));
+  for (std::uint64_t index = 0; index < volumes.count; index += kBatchSize) {
+    create.set_name(get_batch_prefix(volumes.prefix, index));
+    create.set_count(std::min(kBatchSize, volumes.count - index));
+    CATENA_RETURN_IF_ERROR(client.call(request, kBulkTimeout));
+  }
   return {};
 }
 

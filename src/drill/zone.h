@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,8 @@ struct Rejoin {
   double seconds = 0;
 };
 
-// The volumes `prefix`0 to `prefix`<count-1>.
+// The volumes `prefix`0 to `prefix`<count-1>. One request creates at most 100,000 volumes, so the
+// names of later batches continue with `prefix`1-0.
 struct VolumeSet {
   [[nodiscard]] std::vector<bench::VolumeTarget> list_targets() const;
 
@@ -35,6 +37,9 @@ struct VolumeSet {
   std::vector<std::string> nbd_uris;  // Volume i uses element i % size.
   std::uint64_t request_id = 0;       // If nonzero, their creation may be repeated.
 };
+
+// Returns the index of the volume `name` in the VolumeSet with `prefix`.
+std::optional<std::uint64_t> parse_volume_index(std::string_view name, std::string_view prefix);
 
 // Includes the list of servers.
 Result<admin::ClusterStatus> get_status(AdminClient& client);

@@ -141,6 +141,7 @@ void ConfigClient::send_request() {
     request.add_host_queries(std::to_underlying(gateway));
   }
   add_guest_report(request);
+  request.set_has_light_volume(sharing_.take_light_request());
   send_with_stall_reports(replica_, request);
   is_request_in_flight_ = true;
   request_timer_.start(kProbeDelay, [this] { check_slow_request(); });
@@ -272,6 +273,9 @@ void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& upda
   backlog_end_time_ = update_time_ + (update.is_backlogged() ? kBacklogLifetime : 0ns);
   activity_interval_ = Duration(update.activity_interval_ns());
   set_leader(NodeId{update.leader()});
+  if (sender == leader_) {
+    sharing_.handle_leader_update(update, update_time_);
+  }
   if (is_request_in_flight_ && update.request_id() == request_id_) {
     handle_reply(update);
   }

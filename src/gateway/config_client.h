@@ -11,6 +11,7 @@
 #include "base/backoff.h"
 #include "base/error.h"
 #include "base/ids.h"
+#include "gateway/zone_sharing.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "wire/gateway.pb.h"
@@ -57,6 +58,8 @@ class ConfigClient {
                       LookupCallback callback);
   // An empty `tenant` lists the volumes of all tenants.
   void list_volumes(const std::string& tenant, Duration timeout, ListCallback callback);
+
+  ZoneSharing& get_sharing() { return sharing_; }
 
   void subscribe(VolumeId volume, std::uint64_t revision);
   void unsubscribe(VolumeId volume);
@@ -141,6 +144,7 @@ class ConfigClient {
   std::uint64_t credentials_revision_ = 0;
   TimePoint next_guest_report_time_;
   Duration activity_interval_{};
+  ZoneSharing sharing_{[this] { schedule_request(); }};
 
   absl::btree_map<VolumeId, Subscription> subscriptions_;
   absl::btree_set<VolumeId> changed_volumes_;  // Their subscription is not sent yet.

@@ -13,16 +13,18 @@ constexpr std::uint32_t kServerCount = 10 * ConnectionKeeper::kRoundsPerCheck;
 class ConnectionKeeperTest : public testing::Test {
  protected:
   // Returns the servers whose connections the round has checked.
-  std::vector<NodeId> run_round() {
+  std::vector<NodeId> run_round(Duration duration = ConnectionKeeper::kRoundInterval) {
     keeper_.start_round();
     for (std::uint32_t index = 0; index < kServerCount; ++index) {
       keeper_.keep_connection(make_node_id(Role::kStorage, index));
     }
+    world_.run_for(duration);
     return std::exchange(transport_.checked_peers, {});
   }
 
   RecordingTransport transport_;
-  ConnectionKeeper keeper_{transport_};
+  sim::World world_{1};
+  ConnectionKeeper keeper_{world_.get_loop(), transport_};
 };
 
 TEST_F(ConnectionKeeperTest, ChecksAnEqualShareOfTheEstablishedConnectionsInEachRound) {
@@ -34,6 +36,14 @@ TEST_F(ConnectionKeeperTest, ChecksAnEqualShareOfTheEstablishedConnectionsInEach
     checked_servers.insert(servers.begin(), servers.end());
   }
   EXPECT_THAT(checked_servers, testing::SizeIs(kServerCount));
+}
+
+TEST_F(ConnectionKeeperTest, ChecksOneBatchAtATimeAndQueuesEachServerOnce) {
+  EXPECT_THAT(run_round(ConnectionKeeper::kBatchInterval / 2),
+              testing::SizeIs(ConnectionKeeper::kBatchSize));
+  const std::vector<NodeId> servers = run_round();
+  EXPECT_GE(servers.size(), kServerCount - ConnectionKeeper::kBatchSize);
+  EXPECT_EQ(std::set(servers.begin(), servers.end()).size(), servers.size());
 }
 
 TEST_F(ConnectionKeeperTest, RetriesAClosedConnectionInEveryRound) {

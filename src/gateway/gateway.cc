@@ -44,13 +44,14 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
       take_refused_identities_(std::move(options.take_refused_identities)),
       monitor_(loop, transport,
                [this](const proto::HealthReport& report) { config_.report_health(report); }),
-      context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this, options.shard_count),
+      context_{loop,         transport,    monitor_,         config_.get_sharing(),
+               client_store, options.node, allocate_zeroes()},
       parents_(std::make_unique<ParentReaders>(loop, context_.zeroes,
                                                std::bind_front(&Gateway::get_client_by_id, this))),
       progress_timer_(loop),
       eviction_timer_(loop),
-      connection_keeper_(transport),
+      connection_keeper_(loop, transport),
       connection_timer_(loop) {
   transport.set_handler(this);
   restore_sessions();
@@ -429,7 +430,7 @@ void Gateway::handle_connection_closed(NodeId peer, Lane lane) {
   connection_keeper_.handle_connection_closed(peer);
   if (get_role(peer) == Role::kConfig) {
     config_.handle_connection_closed(peer);
-  } else if (lane == Lane::kData && monitor_.get_peers().handle_connection_closed(peer)) {
+  } else if (lane == Lane::kData && monitor_.handle_connection_closed(peer)) {
     for (const VolumeId volume : busy_volumes_) {
       clients_.at(volume)->handle_connection_closed(peer);
     }

@@ -129,8 +129,8 @@ class Gateway final : public VolumeDirectory,
   double certificate_expiry_time_;
   std::function<std::set<std::string>()> take_refused_identities_;
   ServerMonitor monitor_;
-  GatewayContext context_;
   ConfigClient config_;
+  GatewayContext context_;
 
   absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeClient>> clients_;
   absl::flat_hash_map<std::string, absl::btree_set<VolumeId>>

@@ -10,6 +10,7 @@
 #include "gateway/client_store.h"
 #include "gateway/exclusion_client.h"
 #include "gateway/server_monitor.h"
+#include "gateway/zone_sharing.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 
@@ -29,6 +30,7 @@ struct GatewayContext {
   EventLoop& loop;
   Transport& transport;
   ServerMonitor& monitor;
+  ZoneSharing& sharing;
   ClientStore& client_store;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.

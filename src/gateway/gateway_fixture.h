@@ -145,6 +145,8 @@ class GatewayFixture : public testing::Test {
     update.set_leader(std::to_underlying(replica == isolated_replica_ ? NodeId::kNone : leader_));
     update.set_zone_format(to_number(zone_format_));
     update.set_subscription_id(subscription_id_);
+    update.mutable_sharing()->set_has_light_volume(has_light_volume_);
+    update.mutable_sharing()->set_clock_ns(world_.get_loop().get_time().time_since_epoch().count());
     update.set_is_leadership_unconfirmed(is_leadership_unconfirmed_);
     update.set_is_listing_complete(request.has_listing());
     for (const std::string& name : request.lookup_names()) {
@@ -267,7 +269,10 @@ class GatewayFixture : public testing::Test {
     return take_requests<WriteRequest>(MessageType::kWriteRequest);
   }
   std::vector<SentRead> take_reads() {
-    return take_requests<ReadRequest>(MessageType::kReadRequest);
+    std::vector<SentRead> reads = take_requests<ReadRequest>(MessageType::kReadRequest);
+    std::ranges::move(take_requests<ReadRequest>(MessageType::kChainRead),
+                      std::back_inserter(reads));
+    return reads;
   }
   template <typename Request>
   static Request get_only_request(const std::vector<Request>& requests) {
@@ -289,7 +294,6 @@ class GatewayFixture : public testing::Test {
                       .gateway = write.gateway,
                       .operation = write.operation,
                       .status = status,
-                      .contention = contention_,
                       .is_version_2 = write.is_version_2});
     transport_.handler->handle_message(write.reply_server, Lane::kData, server.messages[0].type,
                                        server.messages[0].body);
@@ -348,7 +352,7 @@ class GatewayFixture : public testing::Test {
   std::set<NodeId> silent_replicas_;
   std::vector<std::pair<NodeId, proto::GatewayRequest>> config_requests_;
   std::vector<IoResult> results_;
-  Contention contention_ = Contention::kNone;  // Reported in write replies.
+  bool has_light_volume_ = false;  // What the leader reports of the zone.
 };
 
 }  // namespace catena

@@ -10,10 +10,11 @@ namespace {
 
 std::uint64_t round_down_to_block(std::uint64_t offset) { return offset - (offset % kBlockSize); }
 
-std::uint64_t find_fragment_end(const GuestRequest& request) {
+std::uint64_t find_fragment_end(const GuestRequest& request, std::uint64_t max_size) {
   const auto [begin, end] = request.remaining_range;
   const std::uint64_t block_begin = round_down_to_block(begin);
-  const std::uint64_t transfer_end = block_begin + (kMaxTransferBlockCount * kBlockSize);
+  const std::uint64_t transfer_end =
+      is_small_transfer(request.transfer_size) ? end : block_begin + max_size;
   if (!request.is_write()) {
     return request.kind == RequestKind::kRead ? std::min(end, transfer_end) : end;
   }
@@ -44,8 +45,9 @@ GuestRequestList::iterator find_overtaking_request(GuestRequestList& waiting) {
   return has_overlap ? waiting.end() : small;
 }
 
-Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes) {
-  const Interval range{request->remaining_range.begin, find_fragment_end(*request)};
+Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes,
+                       std::uint64_t max_size) {
+  const Interval range{request->remaining_range.begin, find_fragment_end(*request, max_size)};
   const std::uint64_t length = range.end - range.begin;
   request->remaining_range.begin = range.end;
   Fragment fragment{request, request->fragment_count++, request->kind, range};

@@ -83,7 +83,9 @@ struct Fragment {
 
 // Removes the next fragment from `request`: whole blocks, or for a write the sectors of one partial
 // block. A partial block of a kZero request becomes a write whose data comes from `zeroes`.
-Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes);
+// A fragment of a request that is not small transfers at most `max_size` bytes.
+Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes,
+                       std::uint64_t max_size);
 
 // Returns the first small request of `waiting`, if it may start before the large ones in front of
 // it. Otherwise returns `waiting.end()`.

@@ -5,10 +5,18 @@
 
 #include "base/block.h"
 #include "base/probe.h"
+#include "wire/chain_read.h"
+#include "wire/data_queue.h"
 #include "wire/message_type.h"
 
 namespace catena {
 namespace {
+
+// A read that follows another or its reply sooner is part of a burst or of a closed loop. It goes
+// straight to the tail, which overlaps the disk's latency with the leases and batches them.
+constexpr Duration kMinChainReadInterval = 1ms;
+// Rarer reads do not repay a connection to the head.
+constexpr Duration kMaxChainReadInterval = 10s;
 
 Interval get_block_range(const Fragment& fragment) {
   return {fragment.range.begin / kBlockSize, count_blocks(fragment.range.end)};
@@ -54,6 +62,12 @@ bool ReadWindow::can_admit(const GuestRequest& request) const {
   return entries_.size() < kRequestWindow && has_byte_capacity(request);
 }
 
+void ReadWindow::add_fragment(Fragment fragment, TimePoint now) {
+  const bool is_data = fragment.kind == RequestKind::kRead;
+  add_entry(next_request_id_++, std::move(fragment), now);
+  last_activity_time_ = is_data ? now : last_activity_time_;
+}
+
 std::uint32_t ReadWindow::get_readable_members() const {
   std::uint32_t members = 0;
   for (int index = 0; index < volume_.members_size(); ++index) {
@@ -73,7 +87,23 @@ std::optional<RequestWindow::Route> ReadWindow::get_route(const Entry& entry, in
     return std::nullopt;
   }
   const NodeId server{volume_.members(index).server()};
+  if (route_index == 0 && should_follow_chain(entry) &&
+      context_.transport.connect(server, Lane::kData)) {
+    return Route{NodeId{volume_.members(0).server()}, server};
+  }
   return Route{server, server};
+}
+
+// A resent read goes to one member, which then finds out whether another is unreachable.
+bool ReadWindow::should_follow_chain(const Entry& entry) {
+  const Fragment& fragment = entry.fragment.value();
+  const NodeId head{volume_.members(0).server()};
+  return last_activity_time_ <= entry.start_time - kMinChainReadInterval &&
+         last_activity_time_ >= entry.start_time - kMaxChainReadInterval && entry.send_count == 0 &&
+         fragment.kind == RequestKind::kRead && is_small_transfer(fragment.get_transfer_size()) &&
+         fragment.request->view.snapshot_id == 0 && context_.is_format_3_enabled() &&
+         !context_.monitor.is_unreachable(head) && !has_long_data_queue(context_.transport, head) &&
+         context_.transport.connect(head, Lane::kData);
 }
 
 void ReadWindow::send_entry(std::uint64_t number, const Entry& entry) {
@@ -87,8 +117,11 @@ void ReadWindow::send_entry(std::uint64_t number, const Entry& entry) {
                             .kind = get_read_kind(fragment.kind),
                             .max_interval_count = fragment.request->max_range_count,
                             .client_id = client_id_};
-  context_.transport.send(entry.route.server, Lane::kData, MessageType::kReadRequest,
-                          get_object_bytes(request),
+  const ChainRead chain_read{request, context_.node};
+  const bool is_direct = entry.route.server == entry.route.reply_server;
+  context_.transport.send(entry.route.server, Lane::kData,
+                          is_direct ? MessageType::kReadRequest : MessageType::kChainRead,
+                          is_direct ? get_object_bytes(request) : get_object_bytes(chain_read),
                           needs_view(fragment, volume_.spec())
                               ? Buffer::copy_from(get_object_bytes(fragment.request->view))
                               : Buffer());
@@ -104,6 +137,9 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
     return;
   }
   Entry& entry = position->second;
+  if (entry.fragment.value().kind == RequestKind::kRead) {
+    last_activity_time_ = context_.loop.get_time();
+  }
   if (reply.epoch > revoked_epoch_ && reply.status == ReplyStatus::kNoSnapshot) {
     finish_entry(position, IoStatus::kDeleted);
     return;
@@ -114,7 +150,7 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
     return;
   }
   if (reply.status == ReplyStatus::kOk && store_payload(entry, reply, std::move(payload))) {
-    finish_entry(position, IoStatus::kOk, reply.contention);
+    finish_entry(position, IoStatus::kOk);
   } else {
     handle_damage(position, sender);
   }

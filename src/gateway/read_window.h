@@ -5,15 +5,14 @@
 
 namespace catena {
 
-// Sends reads and allocation queries to a full member, preferably the last one.
+// Sends reads and allocation queries to a full member, preferably the last one. A read that
+// could share its leases with no other travels along the chain instead; see ChainRead.
 class ReadWindow final : public RequestWindow {
  public:
   ReadWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler);
 
   [[nodiscard]] bool can_admit(const GuestRequest& request) const;
-  void add_fragment(Fragment fragment, TimePoint now) {
-    add_entry(next_request_id_++, std::move(fragment), now);
-  }
+  void add_fragment(Fragment fragment, TimePoint now);
   void handle_reply(NodeId sender, const ReadReply& reply, Buffer payload);
   void handle_lease_revocation(NodeId sender, const LeaseRevocation& revocation);
 
@@ -21,6 +20,7 @@ class ReadWindow final : public RequestWindow {
   std::optional<Route> get_route(const Entry& entry, int route_index) override;
   [[nodiscard]] int get_route_count() const override { return volume_.members_size(); }
   void send_entry(std::uint64_t number, const Entry& entry) override;
+  bool should_follow_chain(const Entry& entry);
 
   // Each stores the payload in the guest request's result. Returns false if it is invalid.
   [[nodiscard]] bool store_payload(const Entry& entry, const ReadReply& reply,
@@ -34,6 +34,7 @@ class ReadWindow final : public RequestWindow {
   std::uint64_t next_request_id_;
   const std::uint64_t client_id_;
   Epoch revoked_epoch_ = 0;
+  TimePoint last_activity_time_ = TimePoint::min();  // Of a new data read, or of its reply.
 };
 
 }  // namespace catena

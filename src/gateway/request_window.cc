@@ -8,8 +8,6 @@
 namespace catena {
 namespace {
 
-constexpr std::uint64_t kMaxTransferBytes = 4 * kMiB;
-
 // The timeout follows the observed latency, so that overload causes no resends.
 constexpr Duration kMinTimeout = 300ms;
 constexpr Duration kMaxTimeout = 3s;
@@ -35,11 +33,12 @@ constexpr std::size_t kLongQueueBytes = 4 * kMiB;
 
 }  // namespace
 
-RequestWindow::RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler)
+RequestWindow::RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler,
+                             int hop_count)
     : context_(context),
       volume_(volume),
       handler_(handler),
-      pause_timer_(context.loop),
+      credit_(context.sharing, hop_count, context.loop.get_time()),
       recovery_time_(TimePoint::min()),
       next_probe_time_(TimePoint::min()),
       probe_backoff_(kMinTimeout, 1s),
@@ -61,41 +60,27 @@ bool RequestWindow::is_new_to_chain(const Entry& entry) const {
   return entry.send_count == 0 || entry.epoch != volume_.epoch();
 }
 
-bool RequestWindow::exceeds_share(const GuestRequest& request) const {
-  return is_large_transfer(get_transfer_size(request.kind, request.remaining_range)) &&
-         (!congestion_window_.has_capacity() || pause_timer_.is_running());
-}
-
 bool RequestWindow::has_byte_capacity(const GuestRequest& request) const {
-  return transfer_bytes_ < kMaxTransferBytes && !exceeds_share(request);
+  return credit_.has_capacity(request.transfer_size, request.arrival_time);
 }
 
 void RequestWindow::update_share_wait(const GuestRequest* next_request) {
-  const bool is_waiting = next_request != nullptr && exceeds_share(*next_request);
-  if (is_waiting && !share_wait_start_) {
-    share_wait_start_ = context_.loop.get_time();
-  } else if (!is_waiting && share_wait_start_) {
-    share_wait_ += context_.loop.get_time() - *share_wait_start_;
-    share_wait_start_.reset();
+  const bool is_waiting = next_request != nullptr && !has_byte_capacity(*next_request);
+  if (is_waiting != credit_.is_waiting()) {
+    credit_.set_waiting(is_waiting, context_.loop.get_time());
   }
 }
 
 Duration RequestWindow::take_share_wait(TimePoint now) {
-  if (share_wait_start_) {
-    share_wait_ += now - std::exchange(*share_wait_start_, now);
-  }
+  const Duration share_wait = credit_.take_wait_time(now);
   // A stall, in which no answer opens the window, is no wait for a share.
-  const bool is_stalled = get_oldest_start_time() <= now - kMaxTurnDelay;
-  const Duration share_wait = std::exchange(share_wait_, 0ns);
-  return is_stalled ? 0ns : share_wait;
+  return get_oldest_start_time() <= now - kMaxTurnDelay ? 0ns : share_wait;
 }
 
 void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> fragment,
                               TimePoint now) {
-  const std::uint64_t byte_count = fragment ? fragment->get_transfer_size() : 0;
-  transfer_bytes_ += byte_count;
-  if (is_large_transfer(byte_count)) {
-    congestion_window_.add_transfer(byte_count);
+  if (fragment) {
+    credit_.add_message(fragment->get_transfer_size(), now);
   }
   transmit_entry(*entries_.emplace_hint(entries_.end(), number, Entry{std::move(fragment), now}),
                  now);
@@ -267,7 +252,7 @@ Duration RequestWindow::get_min_probe_interval() const {
 
 // A copy of a message that waits for a saturated link would only lengthen the queue.
 bool RequestWindow::may_be_queued(const Entry& entry, TimePoint now) {
-  if (!entry.fragment || !is_large_transfer(entry.fragment->get_transfer_size())) {
+  if (!entry.fragment || is_small_transfer(entry.fragment->get_transfer_size())) {
     return false;
   }
   const Duration backoff =
@@ -283,7 +268,7 @@ bool RequestWindow::should_keep_route(const Entry& probe) {
   return route_index_ == 0 && is_reachable(probe.route) &&
          std::ranges::any_of(entries_, [](const auto& item) {
            const std::optional<Fragment>& fragment = item.second.fragment;
-           return fragment && is_large_transfer(fragment->payload.data.size());
+           return fragment && !is_small_transfer(fragment->payload.data.size());
          });
 }
 
@@ -362,28 +347,17 @@ void RequestWindow::record_answer(const Entry& entry, IoStatus status) {
   if (entry.fragment && status == IoStatus::kOk) {
     const std::uint64_t byte_count = entry.fragment->get_transfer_size();
     context_.backlogs.record_answer(byte_count, entry.charge, now - entry.send_time, now);
+    credit_.record_answer(byte_count, entry.send_time, now);
+    if (!is_small_transfer(byte_count)) {
+      context_.monitor.record_transfer(now - entry.send_time);
+    }
   }
   is_interrupted_ = false;
   refusal_round_count_ = 0;
   refusal_backoff_.reset();
 }
 
-void RequestWindow::finish_large_transfer(std::uint64_t byte_count, TimePoint start_time,
-                                          IoStatus status, Contention contention) {
-  congestion_window_.remove_transfer(byte_count);
-  if (status != IoStatus::kOk) {
-    return;
-  }
-  const TimePoint now = context_.loop.get_time();
-  congestion_window_.handle_feedback(contention, byte_count, now - start_time, now);
-  if (const Duration pause = congestion_window_.get_pause(); pause > 0ns) {
-    count_probe("gateway.large_transfer_paused");
-    pause_timer_.start(pause, [this] { handler_.dispatch_requests(); });
-  }
-}
-
-void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
-                                 Contention contention) {
+void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status) {
   auto node = entries_.extract(position);
   Entry& entry = node.mapped();
   if (!is_suspended_) {
@@ -400,24 +374,14 @@ void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
     transmit_all(State::kQueued);
   }
   if (entry.fragment) {
-    const std::uint64_t byte_count = entry.fragment->get_transfer_size();
-    transfer_bytes_ -= byte_count;
-    if (is_large_transfer(byte_count)) {
-      if (status == IoStatus::kOk) {
-        context_.monitor.record_transfer(context_.loop.get_time() - entry.send_time);
-      }
-      finish_large_transfer(byte_count, entry.start_time, status, contention);
-    }
+    credit_.remove_message(entry.fragment->get_transfer_size(), context_.loop.get_time());
     handler_.finish_fragment(*entry.fragment, status);
   }
 }
 
 Fragment RequestWindow::extract_fragment(EntryMap::iterator position) {
   Fragment fragment = std::exchange(position->second.fragment, std::nullopt).value();
-  transfer_bytes_ -= fragment.get_transfer_size();
-  if (is_large_transfer(fragment.get_transfer_size())) {
-    congestion_window_.remove_transfer(fragment.get_transfer_size());
-  }
+  credit_.remove_message(fragment.get_transfer_size(), context_.loop.get_time());
   finish_entry(position, IoStatus::kOk);
   return fragment;
 }

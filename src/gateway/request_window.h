@@ -6,9 +6,9 @@
 
 #include "base/backoff.h"
 #include "base/lifetime.h"
-#include "gateway/congestion_window.h"
 #include "gateway/gateway_context.h"
 #include "gateway/guest_request.h"
+#include "gateway/volume_credit.h"
 #include "wire/volume.pb.h"
 
 namespace catena {
@@ -23,11 +23,12 @@ class RequestWindow {
     virtual ~Handler() = default;
     // The fragment has left the window.
     virtual void finish_fragment(const Fragment& fragment, IoStatus status) = 0;
-    // Also called when a pause between large transfers has ended.
     virtual void dispatch_requests() = 0;
   };
 
-  RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler);
+  // `hop_count` is the usual number of servers that a message visits.
+  RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler,
+                int hop_count = 1);
   virtual ~RequestWindow() = default;
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
@@ -42,8 +43,9 @@ class RequestWindow {
 
   // `next_request` is the first that waits for this window, or null.
   void update_share_wait(const GuestRequest* next_request);
-  // Returns for how long requests have waited for the CongestionWindow since the last call.
+  // Returns for how long requests have waited for the VolumeCredit since the last call.
   Duration take_share_wait(TimePoint now);
+  [[nodiscard]] std::uint64_t get_fragment_size() const { return credit_.get_fragment_size(); }
 
   // Keeps the messages but sends none, and they count as no stall.
   void suspend();
@@ -92,8 +94,7 @@ class RequestWindow {
   void transmit_entry(EntryMap::value_type& item, TimePoint now);
   void refuse_entry(Entry& entry, Duration retry_after);
   // Removes an entry that has its final reply, and passes its fragment to the handler.
-  void finish_entry(EntryMap::iterator position, IoStatus status,
-                    Contention contention = Contention::kNone);
+  void finish_entry(EntryMap::iterator position, IoStatus status);
   // Removes an entry that has its final reply, and returns its fragment, which is still unfinished.
   Fragment extract_fragment(EntryMap::iterator position);
 
@@ -102,7 +103,6 @@ class RequestWindow {
   EntryMap entries_;
 
  private:
-  [[nodiscard]] bool exceeds_share(const GuestRequest& request) const;
   [[nodiscard]] bool is_new_to_chain(const Entry& entry) const;
   bool is_reachable(const Route& route);
   std::optional<Route> select_route(const Entry& entry, TimePoint now);
@@ -116,15 +116,9 @@ class RequestWindow {
   void send_backlog();
   void retry_refused_entries();
   void record_answer(const Entry& entry, IoStatus status);
-  void finish_large_transfer(std::uint64_t byte_count, TimePoint start_time, IoStatus status,
-                             Contention contention);
 
   Handler& handler_;
-  std::uint64_t transfer_bytes_ = 0;
-  CongestionWindow congestion_window_;
-  Timer pause_timer_;
-  std::optional<TimePoint> share_wait_start_;
-  Duration share_wait_{};
+  VolumeCredit credit_;
 
   int route_index_ = 0;
   TimePoint route_expiry_time_;  // The preferred route is then tried again.

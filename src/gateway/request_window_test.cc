@@ -354,5 +354,35 @@ TEST_F(RequestWindowTest, DamagedMemberIsAskedAgainWhenTheOthersBecomePartial) {
   EXPECT_EQ(take_read().server, kTail);
 }
 
+TEST_F(RequestWindowTest, SendsOneLargeWriteAtATimeWhileTheyAreSlow) {
+  const auto attachment = attach_as_owner();
+  attachment->write(0, make_data(256 * kKiB), record_result());
+  run_for(260ms);
+  reply_to(take_write());
+
+  attachment->write(0, make_data(kMiB), record_result());
+  const SentWrite only_write = take_write();
+  attachment->write(2 * kMiB, make_data(kBlockSize), record_result());
+  EXPECT_EQ(take_write().length, kBlockSize);
+  run_for(1ms);
+  reply_to(only_write);
+  EXPECT_THAT(take_writes(), SizeIs(3));
+}
+
+TEST_F(RequestWindowTest, SlowLargeWritesDelayARequestForABoundedTime) {
+  const auto attachment = attach_as_owner();
+  attachment->write(0, make_data(256 * kKiB), record_result());
+  run_for(260ms);
+  reply_to(take_write());
+
+  attachment->write(0, make_data(4 * kMiB), record_result());
+  for (int round = 0; round < 12; ++round) {
+    const SentWrite only_write = take_write();
+    run_for(260ms);
+    reply_to(only_write);
+  }
+  EXPECT_THAT(take_writes(), SizeIs(4));
+}
+
 }  // namespace
 }  // namespace catena

@@ -15,6 +15,7 @@ constexpr Duration kSilenceTimeout = 1s;
 // A slow zone has longer ticks, and so fewer probes, although more of its requests are late.
 constexpr int kTicksPerRound = 2;
 constexpr double kRoundBurst = 16;
+constexpr Duration kRepeatInterval = 1s;
 // An answer after this fraction of the tolerance starts a round, once in kSampleSize requests.
 constexpr int kLateAnswerDivisor = 8;
 constexpr Duration kTransferLatencyMemory = 10s;
@@ -113,6 +114,37 @@ void ServerMonitor::probe_chain(const proto::Volume& volume) {
       peers_.probe_peer(server);
     }
   }
+}
+
+// A watch outlasts its stall, and only the tail usually answers a gateway. So watching a short
+// stall would cost a probe of each other member.
+void ServerMonitor::watch_chain(const proto::Volume& volume, Duration age) {
+  if (age >= peers_.get_watch_delay()) {
+    for (const proto::Member& member : volume.members()) {
+      peers_.watch_peer(NodeId{member.server()}, age);
+    }
+  }
+}
+
+bool ServerMonitor::may_repeat_probes(TimePoint probe_time) const {
+  return std::max(probe_time, repeat_time_) <= loop_.get_time() - kRepeatInterval;
+}
+
+void ServerMonitor::repeat_probes(const proto::Volume& volume) {
+  repeat_time_ = loop_.get_time();
+  probe_chain(volume);
+}
+
+bool ServerMonitor::handle_connection_closed(NodeId server) {
+  close_times_[server] = loop_.get_time();
+  return peers_.handle_connection_closed(server);
+}
+
+bool ServerMonitor::has_closed_connection(const proto::Volume& volume, TimePoint time) const {
+  return std::ranges::any_of(volume.members(), [&](const proto::Member& member) {
+    const auto entry = close_times_.find(NodeId{member.server()});
+    return entry != close_times_.end() && entry->second > time;
+  });
 }
 
 bool ServerMonitor::is_unreachable(NodeId server) {

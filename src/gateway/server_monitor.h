@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <vector>
 
@@ -27,6 +29,17 @@ class ServerMonitor {
   [[nodiscard]] bool is_overdue(Duration age) const { return age >= peers_.get_tolerance() / 4; }
   // Does nothing beyond a bounded rate.
   void probe_chain(const proto::Volume& volume);
+  // A round may precede the lag, as when a read counts as hung only after seconds. One stalled
+  // chain in each second therefore gets another, if its last one was at `probe_time`.
+  [[nodiscard]] bool may_repeat_probes(TimePoint probe_time) const;
+  void repeat_probes(const proto::Volume& volume);
+  // Call it repeatedly while a request is unanswered after `age`.
+  void watch_chain(const proto::Volume& volume, Duration age);
+
+  // See PeerMonitor::handle_connection_closed.
+  bool handle_connection_closed(NodeId server);
+  // Returns whether a connection with a member has closed after `time`, as in a restart.
+  [[nodiscard]] bool has_closed_connection(const proto::Volume& volume, TimePoint time) const;
 
   bool is_unreachable(NodeId server);
   // Returns whether the leader takes `server` out of the chains that have requests.
@@ -40,7 +53,9 @@ class ServerMonitor {
   PeerMonitor peers_;
   TokenBucket round_tokens_;
   std::uint64_t unprobed_request_count_ = 0;
+  TimePoint repeat_time_ = TimePoint::min();
 
+  absl::flat_hash_map<NodeId, TimePoint> close_times_;
   std::vector<NodeId> slow_servers_;
   TimePoint policy_time_;
 

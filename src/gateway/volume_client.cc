@@ -184,7 +184,8 @@ void VolumeClient::update_record(const proto::Volume& record) {
     handle_spec_change();
   }
   if (record_.epoch() != previous.epoch()) {
-    next_report_time_ = context_.loop.get_time();
+    epoch_time_ = context_.loop.get_time();
+    next_report_time_ = epoch_time_;
     has_reported_long_stall_ = false;
     for (const proto::Member& member : record_.members()) {
       context_.transport.reset_connection_backoff(NodeId{member.server()});
@@ -444,8 +445,11 @@ void VolumeClient::dispatch_requests() {
   if (!std::exchange(is_busy_, true)) {
     busy_callback_();
   }
-  // Also for a read, which needs a lease from every member.
-  if (was_idle && !try_request_successor(0ns) && is_stall_predicted()) {
+  // Also for a read, which needs a lease from every member. A member that has restarted while the
+  // chain was idle is reachable again, but serves nothing until the chain changes.
+  if (was_idle && !try_request_successor(0ns) &&
+      (is_stall_predicted() ||
+       context_.monitor.has_closed_connection(record_, std::max(answer_time_, epoch_time_)))) {
     send_stall_report(context_.loop.get_time(), 0ns);
   }
 }
@@ -505,7 +509,7 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
     request->prepayment_bytes -= byte_count;
     return true;
   }
-  Fragment fragment = take_fragment(request, context_.zeroes);
+  Fragment fragment = take_fragment(request, context_.zeroes, window.get_fragment_size());
   if (!request->is_prepaid) {
     rate_limiter_.consume(fragment.index == 0 ? 1 : 0, fragment.get_transfer_size(), now);
   }
@@ -766,6 +770,10 @@ void VolumeClient::report_stall(TimePoint now) {
   if (start_time > probe_time_ && context_.monitor.is_overdue(age)) {
     probe_time_ = now;
     context_.monitor.probe_chain(record_);
+  } else if (is_stalled_ && context_.monitor.may_repeat_probes(probe_time_) &&
+             !is_stall_predicted()) {
+    probe_time_ = now;
+    context_.monitor.repeat_probes(record_);
   }
   if (is_stalled_ || (has_unanswered_message() && is_stall_predicted()) || has_slow_member()) {
     send_stall_report(now, age);
@@ -808,6 +816,7 @@ void VolumeClient::handle_exclusion_refusal() {
 }
 
 void VolumeClient::send_stall_report(TimePoint now, Duration age) {
+  context_.monitor.watch_chain(record_, age);
   proto::StalledVolume report;
   std::uint32_t unreachable_members = 0;
   for (const proto::Member& member : record_.members()) {
@@ -826,9 +835,6 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
   }
   has_reported_long_stall_ = age >= kStallThreshold + kStallReportInterval;
   next_report_time_ = now + kStallReportInterval;
-  for (const proto::Member& member : record_.members()) {
-    context_.monitor.get_peers().watch_peer(NodeId{member.server()});
-  }
   report.set_volume_id(get_spec().id());
   report.set_epoch(record_.epoch());
   report.set_stalled_ns(age.count());

@@ -192,6 +192,7 @@ class VolumeClient final : private ClientSession::Handler {
 
   ActivityMeter meter_{detach_time_};
   TimePoint answer_time_ = TimePoint::min();
+  TimePoint epoch_time_ = detach_time_;  // When this gateway learned the current epoch.
   bool is_stalled_ = false;
   Duration stall_age_{};
   TimePoint next_report_time_;

@@ -150,61 +150,84 @@ TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
   EXPECT_EQ(take_write().request_number, kRequestWindow + 1);
 }
 
-TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileServersReportContention) {
+TEST_F(VolumeClientTest, SmallRequestsOvertakeWaitingLargeOnes) {
   const auto attachment = attach_as_owner();
-  attachment->write(0, make_data(16 * kMiB), record_result());
-  const std::vector<SentWrite> first_writes = take_writes();
-  EXPECT_THAT(first_writes, SizeIs(16));
-  run_for(1ms);
+  attachment->write(kMiB, make_data(8 * kMiB), record_result());
+  attachment->read(kMiB, 8 * kMiB, record_result());
+  EXPECT_THAT(take_writes(), SizeIs(16));
+  EXPECT_THAT(take_reads(), SizeIs(16));
 
-  contention_ = Contention::kCongested;
+  write_blocks(*attachment, 1);
+  attachment->read(8 * kMiB, kBlockSize, record_result());
+  EXPECT_EQ(take_write().offset, 0);
+  EXPECT_EQ(take_read().block_count, 1);
+}
+
+TEST_F(VolumeClientTest, SmallWriteFollowsTheWaitingLargeOneThatItOverlaps) {
+  const auto attachment = attach_as_owner();
+  attachment->write(0, make_data(5 * kMiB), record_result());
+  const std::vector<SentWrite> first_writes = take_writes();
+  attachment->write((5 * kMiB) - 512, make_data(512), record_result());
+  EXPECT_THAT(take_writes(), IsEmpty());
+
   for (const SentWrite& write : first_writes) {
     reply_to(write);
   }
-  EXPECT_THAT(take_writes(), IsEmpty());
-  run_for(20ms);
-  const SentWrite only_write = take_write();
-
-  contention_ = Contention::kNone;
-  reply_to(only_write);
-  EXPECT_THAT(take_writes(), SizeIs(16));
+  const std::vector<SentWrite> writes = take_writes();
+  ASSERT_THAT(writes, SizeIs(5));
+  EXPECT_EQ(writes.back().length, 512);
 }
 
-TEST_F(VolumeClientTest, SmallWriteOvertakesOnlyLargeOnesThatItDoesNotOverlap) {
-  const auto attachment = attach_as_owner();
-  attachment->write(kMiB, make_data(8 * kMiB), record_result());
-  contention_ = Contention::kCongested;
-  const std::vector<SentWrite> first_writes = take_writes();
-  reply_to(first_writes.front());
-
-  write_blocks(*attachment, 1);
-  EXPECT_EQ(take_write().offset, 0);
-  attachment->write((9 * kMiB) - 512, make_data(512), record_result());
+TEST_F(VolumeClientTest, NoWriteOfANewAttachmentOvertakesEarlierWrites) {
+  const auto first = attach_as_owner();
+  first->write(kMiB, make_data(8 * kMiB), record_result());
+  take_writes();
+  const auto second = attach_volume();
+  write_blocks(*second, 2);
   EXPECT_THAT(take_writes(), IsEmpty());
 }
 
-TEST_F(VolumeClientTest, ReportsTheWaitForItsShareOnlyWhileLargeWritesYield) {
+TEST_F(VolumeClientTest, HeavyVolumeYieldsAndReportsItsWait) {
+  has_light_volume_ = true;
   const auto attachment = attach_as_owner();
-  const auto measure_share_wait = [&] {
-    config_requests_.clear();
-    for (int round = 0; round < 120; ++round) {
-      attachment->write(0, make_data(kMiB), record_result());
-      run_for(10ms);
-      for (const SentWrite& write : take_writes()) {
-        reply_to(write);
-      }
+  attachment->write(0, make_data(32 * kMiB), record_result());
+  std::vector<SentWrite> writes;
+  for (int round = 0; round < 100; ++round) {
+    writes = take_writes();
+    run_for(writes.at(0).length == kBlockSize ? 1ms : 15ms);
+    for (const SentWrite& write : writes) {
+      reply_to(write);
     }
-    Duration share_wait{};
-    for (const auto& [replica, request] : config_requests_) {
-      for (const proto::VolumeActivity& activity : request.guest_report().volumes()) {
-        share_wait += Duration(activity.share_wait_ns());
-      }
+  }
+  EXPECT_THAT(writes, ElementsAre(testing::Field(&SentWrite::length, 64 * kKiB)));
+  std::uint64_t share_wait_ns = 0;
+  for (const auto& [replica, request] : config_requests_) {
+    EXPECT_FALSE(request.has_light_volume());
+    for (const proto::VolumeActivity& activity : request.guest_report().volumes()) {
+      share_wait_ns += activity.share_wait_ns();
     }
-    return share_wait;
-  };
-  EXPECT_EQ(measure_share_wait(), 0ns);
-  contention_ = Contention::kCongested;
-  EXPECT_GT(measure_share_wait(), 500ms);
+  }
+  EXPECT_GT(Duration(share_wait_ns), 500ms);
+}
+
+TEST_F(VolumeClientTest, ReportsNoWaitForItsShareWhileItsWritesFitTheWindow) {
+  const auto attachment = attach_as_owner();
+  for (int round = 0; round < 120; ++round) {
+    attachment->write(0, make_data(kMiB), record_result());
+    run_for(1ms);
+    for (const SentWrite& write : take_writes()) {
+      reply_to(write);
+    }
+    run_for(9ms);
+  }
+  int activity_count = 0;
+  for (const auto& [replica, request] : config_requests_) {
+    for (const proto::VolumeActivity& activity : request.guest_report().volumes()) {
+      ++activity_count;
+      EXPECT_EQ(activity.share_wait_ns(), 0);
+    }
+  }
+  EXPECT_GT(activity_count, 0);
 }
 
 TEST_F(VolumeClientTest, AllocationQueryPassesItsRangeLimitToTheServer) {

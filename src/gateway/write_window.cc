@@ -8,6 +8,8 @@
 namespace catena {
 namespace {
 
+constexpr int kWriteHopCount = 3;
+
 // Returns nullopt if the write must be sent again.
 std::optional<IoStatus> get_final_status(const WriteReply& reply) {
   switch (reply.status) {
@@ -38,7 +40,7 @@ Operation get_operation(const Fragment& fragment) {
 }  // namespace
 
 WriteWindow::WriteWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler)
-    : RequestWindow(context, volume, handler) {
+    : RequestWindow(context, volume, handler, kWriteHopCount) {
   suspend();
   replace_token();
 }
@@ -154,7 +156,7 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     // that rejects it, or it could overwrite them.
     drain_number_ = std::max(drain_number_, reply.request_number);
   }
-  finish_entry(position, *status, reply.contention);
+  finish_entry(position, *status);
 }
 
 void WriteWindow::split_write(EntryMap::iterator position) {

@@ -80,9 +80,7 @@ Duration PeerMonitor::get_running_time() const {
 }
 
 PeerMonitor::Peer& PeerMonitor::get_peer(NodeId server) {
-  if (!tick_timer_.is_running()) {
-    start_timer();
-  }
+  start_short_ticks();
   const Duration now = get_running_time();
   Peer& peer = peers_.try_emplace(server, Peer{.message_time = now}).first->second;
   peer.request_time = now;
@@ -97,12 +95,12 @@ void PeerMonitor::probe_peer(NodeId server) {
   send_due_probe(server, peer, peer.request_time);
 }
 
-bool PeerMonitor::watch_peer(NodeId server) {
+bool PeerMonitor::watch_peer(NodeId server, Duration wait) {
   Peer& peer = get_peer(server);
   const Duration now = peer.request_time;
   const bool is_new = std::exchange(peer.watch_end, now + kEvidenceLifetime) < now;
   if (is_new) {
-    peer.message_time = now;
+    peer.message_time = now - wait;
   }
   return is_new;
 }
@@ -165,6 +163,7 @@ bool PeerMonitor::handle_connection_closed(NodeId server) {
   if (std::exchange(peer.is_closed, true)) {
     return false;
   }
+  start_short_ticks();
   // One probe tells a lost connection from a lost server.
   peer.send_time = Duration::min() / 2;
   peer.next_probe_time = get_running_time();
@@ -174,14 +173,26 @@ bool PeerMonitor::handle_connection_closed(NodeId server) {
   return true;
 }
 
-void PeerMonitor::start_timer() {
-  tick_time_ = loop_.get_time() + get_tick_interval();
-  tick_timer_.start(get_tick_interval(), [this] { handle_tick(); });
+void PeerMonitor::stop_timer() {
+  tick_timer_.cancel();
+  lost_time_ += loop_.get_time() - std::min(tick_time_, loop_.get_time());
+  tick_time_ = TimePoint::max();
+}
+
+void PeerMonitor::start_timer(Duration interval) {
+  tick_time_ = loop_.get_time() + interval;
+  tick_timer_.start(interval, [this] { handle_tick(); });
+}
+
+void PeerMonitor::start_short_ticks() {
+  if (std::exchange(is_idle_, false)) {
+    stop_timer();
+    start_timer(get_tick_interval());
+  }
 }
 
 void PeerMonitor::handle_tick() {
-  lost_time_ += std::max<Duration>(loop_.get_time() - tick_time_, 0ns);
-  tick_time_ = TimePoint::max();
+  stop_timer();
   const Duration now = get_running_time();
   absl::erase_if(peers_, [now](const auto& entry) {
     const Peer& peer = entry.second;
@@ -191,12 +202,14 @@ void PeerMonitor::handle_tick() {
   const double decay =
       std::exp(-to_seconds(now - std::exchange(decay_time_, now)) / to_seconds(kEvidenceLifetime));
   update_reference(now);
+  is_idle_ = !has_reported_peers_;
   for (auto& [server, peer] : peers_) {
     peer.past_lag = from_seconds(to_seconds(peer.past_lag) * decay);
     send_due_probe(server, peer, now);
+    is_idle_ &= !peer.probe_start && !peer.next_probe_time && now >= peer.watch_end;
   }
   if (!peers_.empty() || has_reported_peers_) {
-    start_timer();
+    start_timer(is_idle_ ? kEvidenceLifetime : get_tick_interval());
   }
   report_changes(now);
 }
@@ -208,16 +221,21 @@ void PeerMonitor::send_due_probe(NodeId server, Peer& peer, Duration now) {
     // is repeated. Each attempt to open a connection has a price.
     // A verdict that a caller has waited for is kept current for as long as it is remembered.
     const bool was_watched = peer.watch_end != Duration::min();
-    if ((!peer.is_closed || was_watched || peer.next_probe_time) &&
-        now - peer.send_time >= std::min(silence_timeout_, kEvidenceLifetime)) {
+    if (now - peer.send_time < std::min(silence_timeout_, kEvidenceLifetime)) {
+      return;
+    }
+    if (!peer.is_closed || was_watched || peer.next_probe_time) {
       send_probe(server, peer, now);
+    } else {
+      peer.probe_start.reset();  // It may be lost, and must not add up to a lag.
     }
   } else if (peer.next_probe_time && now >= *peer.next_probe_time) {
     send_probe(server, peer, now);
-  } else if (is_watched && now - peer.message_time >= silence_timeout_ * 2 / 3) {
+  } else if (is_watched && now - peer.message_time >= get_watch_delay() &&
+             now - peer.send_time >= silence_timeout_) {
     send_probe(server, peer, now);
     if (peer.probe_start) {
-      peer.silence_start = std::max(peer.message_time, now - (silence_timeout_ * 2 / 3));
+      peer.silence_start = std::max(peer.message_time, now - get_watch_delay());
     }
   }
 }

@@ -32,8 +32,10 @@ class PeerMonitor {
   // Probes `server` now, and again for as long as it answers late.
   void probe_peer(NodeId server);
   // Probes `server` whenever it is silent, for one silence timeout. Returns false if it was watched
-  // already.
-  bool watch_peer(NodeId server);
+  // already. If not, it counts as silent for `wait`.
+  bool watch_peer(NodeId server, Duration wait = 0ns);
+  // Returns for how long a watched peer is silent before it is probed.
+  [[nodiscard]] Duration get_watch_delay() const { return silence_timeout_ * 2 / 3; }
   // Returns whether the connection to `server` is closed, or silent for the silence timeout.
   [[nodiscard]] bool is_unreachable(NodeId server) const;
   // Returns the round trip of the data connection, with its queues but without the peer's disk. An
@@ -74,7 +76,9 @@ class PeerMonitor {
 
   [[nodiscard]] Duration get_running_time() const;
   Peer& get_peer(NodeId server);
-  void start_timer();
+  void stop_timer();
+  void start_timer(Duration interval);
+  void start_short_ticks();
   void handle_tick();
   void send_due_probe(NodeId server, Peer& peer, Duration now);
   void send_probe(NodeId server, Peer& peer, Duration now);
@@ -102,6 +106,7 @@ class PeerMonitor {
   Duration decay_time_{};
   Duration report_time_ = Duration::min() / 2;
   bool has_reported_peers_ = false;
+  bool is_idle_ = true;  // No peer needs a probe, so ticks are rare.
   Timer tick_timer_;
 };
 

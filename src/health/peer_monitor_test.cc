@@ -91,6 +91,21 @@ TEST_F(PeerMonitorTest, ProbeWhoseAnswerIsLostAfterAnOutageLeavesNoLag) {
   EXPECT_EQ(reported_lag_, 0ms);
 }
 
+TEST_F(PeerMonitorTest, LostProbeLeavesNoLagIfThePeerSendsNothingMore) {
+  monitor_.handle_connection_closed(kSuspect);
+  world_.run_for(2s);
+  monitor_.send_report();
+  EXPECT_EQ(reported_lag_, 0ms);
+}
+
+TEST_F(PeerMonitorTest, WaitBeforeAWatchCountsAsSilence) {
+  monitor_.watch_peer(kSuspect, monitor_.get_watch_delay());
+  world_.run_for(300ms);
+  EXPECT_FALSE(monitor_.is_unreachable(kSuspect));
+  world_.run_for(200ms);
+  EXPECT_TRUE(monitor_.is_unreachable(kSuspect));
+}
+
 TEST_F(PeerMonitorTest, UnansweredProbeIsRepeated) {
   monitor_.probe_peer(kSuspect);
   const int message_count = transport_.message_count;

@@ -12,6 +12,9 @@ inline constexpr Duration kHealthReportInterval = 250ms;
 inline constexpr Duration kEvidenceLifetime = 1s;
 // A gateway and the leader discard each other's last health message after this long.
 inline constexpr Duration kHealthPolicyLifetime = 3s;
+// A server holds a status for which no guest waits for up to this long. It is well below the
+// interval at which the leader repeats a command.
+inline constexpr Duration kMaxStatusDelay = 100ms;
 // A connection whose packets are lost backs off until it times out, and its successor then does.
 inline constexpr Duration kMaxConnectionBackoff = 3s;
 

@@ -42,10 +42,12 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
   if (!socket.is_valid()) {
     return make_system_error("cannot create a socket");
   }
-  // Accepted sockets inherit both options. SO_REUSEADDR on outgoing sockets keeps their ports
+  // Accepted sockets inherit these options. SO_REUSEADDR on outgoing sockets keeps their ports
   // available to listeners.
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  // BBR starves single connections of a saturated link (journal/bugs/saturated-links.md).
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, "cubic", sizeof("cubic"));
   return socket;
 }
 

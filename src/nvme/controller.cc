@@ -237,6 +237,11 @@ Controller::Reply Controller::identify(const Command& command) const {
   if (is_about_namespace && command.namespace_id != kNamespaceId) {
     return {StatusCode::kInvalidNamespace};
   }
+  // The top byte of dword11 is CSI, and only the NVM command set, 0, exists here.
+  if ((kind == IdentifyKind::kCommandSetNamespace || kind == IdentifyKind::kCommandSetController) &&
+      command.dword11 >> 24U != 0) {
+    return {StatusCode::kInvalidField};
+  }
   const std::optional<Buffer> data =
       encode_identify_data(kind, command.namespace_id, identity_, volume_);
   return data ? Reply{.data = *data} : Reply{StatusCode::kInvalidField};
@@ -245,7 +250,7 @@ Controller::Reply Controller::identify(const Command& command) const {
 Controller::Reply Controller::get_log_page(const Command& command) {
   const auto page = static_cast<LogPage>(command.dword10);
   const std::uint64_t length = get_transfer_length(command);
-  if (length > kMaxLogPageLength) {
+  if (length > kMaxLogPageLength || command.dword12 % 4 != 0) {
     return {StatusCode::kInvalidField};
   }
   const std::optional<Buffer> data =
@@ -264,6 +269,9 @@ Controller::Reply Controller::set_feature(const Command& command) {
   }
   switch (static_cast<Feature>(command.dword10)) {
     case Feature::kQueueCount:
+      if ((value & 0xffffU) == 0xffff || value >> 16U == 0xffff) {
+        return {StatusCode::kInvalidField};
+      }
       io_queue_count_ = std::min({value & 0xffffU, value >> 16U, kMaxIoQueueCount - 1U}) + 1;
       return get_feature(command);
     case Feature::kEventConfiguration:

@@ -146,6 +146,25 @@ TEST_F(ParserTest, MoreCommandsThanTheQueueHoldsEndTheConnection) {
   EXPECT_EQ(answer.back(), "fatal 2");
 }
 
+TEST_F(ParserTest, InvalidParametersOfAdminCommandsAreRefused) {
+  const auto send_command = [this](AdminOpcode opcode, std::uint32_t length,
+                                   std::array<std::uint32_t, 3> dwords) {
+    return send_input(Stage::kAdminQueue,
+                      encode_pdu(PduType::kCommand, Command{.opcode = std::to_underlying(opcode),
+                                                            .data = {.length = length},
+                                                            .dword10 = dwords[0],
+                                                            .dword11 = dwords[1],
+                                                            .dword12 = dwords[2]}));
+  };
+  EXPECT_THAT(send_command(AdminOpcode::kIdentify, kIdentifySize, {6, 0, 0}),
+              ElementsAre("data", "status 0x0"));
+  EXPECT_THAT(send_command(AdminOpcode::kIdentify, kIdentifySize, {6, 2U << 24U, 0}),
+              ElementsAre("status 0x2"));
+  EXPECT_THAT(send_command(AdminOpcode::kGetLogPage, 4, {2, 0, 1}), ElementsAre("status 0x2"));
+  EXPECT_THAT(send_command(AdminOpcode::kSetFeatures, 0, {7, 0xffff, 0}),
+              ElementsAre("status 0x2"));
+}
+
 TEST_F(ParserTest, StepsOfTheHandshakeCannotBeSkipped) {
   EXPECT_THAT(send_input(Stage::kNew, harness_.encode_connect(0)), ElementsAre("fatal 2"));
   EXPECT_THAT(send_input(Stage::kInitialized, encode_write(0, sector_)), ElementsAre("status 0xc"));

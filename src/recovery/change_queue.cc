@@ -109,7 +109,7 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
                    (!blocked_volumes_.empty() || blocked_bytes_ == 0),
                "in_flight_window_bytes={} blocked_bytes={} belong to no volume",
                in_flight_window_bytes_, blocked_bytes_);
-  window_.begin_round(is_limited_);
+  window_.begin_round(changes_.size() + new_copies_.size(), is_limited_);
   if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
     admit_new_copies();
   }

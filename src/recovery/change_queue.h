@@ -30,7 +30,7 @@ class ChangeQueue {
   void finish_change(VolumeId id);
   // Queues the blocked volumes for which a server may now have space.
   void retry_blocked_volumes();
-  void add_latency_sample(Duration latency) { window_.add_latency_sample(latency); }
+  void record_guest_write() { window_.record_guest_write(); }
   std::vector<ChainRequest> schedule();
 
   [[nodiscard]] const BlockedVolumes& get_blocked_volumes() const { return blocked_volumes_; }

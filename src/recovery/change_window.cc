@@ -1,7 +1,6 @@
 #include "recovery/change_window.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace catena::recovery {
 namespace {
@@ -14,10 +13,11 @@ constexpr double kChangeSeconds = 1;
 
 // Changes per second. With 200 replicas on each server, every chain can change in under 6 s.
 constexpr double kMaxRatePerServer = 12;
-constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
-// Per period of the GuestLatencyMonitor.
-constexpr double kIncreaseFactor = 1.25;
-constexpr double kDecreaseFactor = 0.5;
+// A larger backlog raises the rate in proportion, so by default each one starts within 6 s. With
+// the reconnection, the hold-down and the last catch-up, an outage then heals within 15 s.
+constexpr double kBacklogPerServer = 7.5;
+// A server that forwards guests' writes reports that with nearly every heartbeat.
+constexpr Duration kIdleDuration = 1s;
 // Covers the late calls of a busy leader.
 constexpr Duration kBurstDuration = 100ms;
 
@@ -41,7 +41,6 @@ double get_min_rate(const Zone& zone) {
 
 ChangeWindow::ChangeWindow(const Zone& zone)
     : zone_(zone),
-      rate_(kUnlimitedRate),
       starts_(0, kMaxRatePerServer * kMinServerCount * to_seconds(kBurstDuration), zone.now) {
   starts_.fill();
 }
@@ -58,20 +57,16 @@ bool ChangeWindow::may_run(std::size_t running_count) const {
   return static_cast<double>(running_count) < get_running_limit(zone_);
 }
 
-void ChangeWindow::begin_round(bool has_backlog) {
-  using Level = GuestLatencyMonitor::Level;
-  const std::optional<Level> level =
-      guest_latency_.finish_period(zone_.now, !has_backlog, zone_.get_servers().size());
-  if (level == Level::kNoLoad) {
-    rate_ = kUnlimitedRate;
-  } else if (level) {
-    // A rate that has not been used says nothing about its effect.
-    rate_ *= level == Level::kNormal && has_backlog ? kIncreaseFactor : kDecreaseFactor;
-  }
+void ChangeWindow::begin_round(std::size_t waiting_count, bool is_limited) {
+  peak_waiting_count_ = std::max(is_limited ? peak_waiting_count_ : 0, waiting_count);
   const double min_rate = get_min_rate(zone_);
   const double max_rate = std::max(kMaxRatePerServer * get_server_count(zone_), min_rate);
-  rate_ = std::clamp(rate_, min_rate, max_rate);
-  starts_.set_rate(rate_, std::max(rate_ * to_seconds(kBurstDuration), 1.0), zone_.now);
+  const double backlog_rate = min_rate * static_cast<double>(peak_waiting_count_) /
+                              (kBacklogPerServer * get_server_count(zone_));
+  const double rate = guest_write_time_ < zone_.now - kIdleDuration
+                          ? max_rate
+                          : std::clamp(backlog_rate, min_rate, max_rate);
+  starts_.set_rate(rate, std::max(rate * to_seconds(kBurstDuration), 1.0), zone_.now);
 }
 
 }  // namespace catena::recovery

@@ -2,109 +2,89 @@
 
 #include <gtest/gtest.h>
 
-#include <functional>
-
 namespace catena::recovery {
 namespace {
 
 constexpr int kServerCount = 100;
 constexpr double kRequiredRate = 125;
 constexpr double kMaxRate = 1200;
+constexpr double kBacklogSeconds = 6;
 constexpr Duration kRoundInterval = 20ms;
-constexpr int kSamplesPerRound = 8;
 
 class ChangeWindowTest : public testing::Test {
  protected:
-  // Returns the latency of guests at a rate of changes, or 0 if no guest writes.
-  using LatencyModel = std::function<Duration(double rate)>;
-
   ChangeWindowTest() {
     for (std::uint32_t number = 1; number <= kServerCount; ++number) {
       zone_.update_server({.id = make_node_id(Role::kStorage, number)});
     }
+    run_round(0);
   }
 
-  // Returns the changes that start per second.
-  double run_rounds(Duration duration, bool has_backlog, const LatencyModel& get_latency) {
-    int total_count = 0;
-    for (const TimePoint end = zone_.now + duration; zone_.now < end; zone_.now += kRoundInterval) {
-      int count = 0;
-      for (window_.begin_round(has_backlog); has_backlog && window_.has_capacity(0); ++count) {
-        window_.record_start();
-      }
-      const Duration latency = get_latency(count / to_seconds(kRoundInterval));
-      for (int index = 0; index < kSamplesPerRound && latency > 0ns; ++index) {
-        window_.add_latency_sample(latency);
-      }
-      total_count += count;
+  // Returns the number of changes that still wait.
+  std::size_t run_round(std::size_t waiting_count) {
+    zone_.now += kRoundInterval;
+    if (has_guest_writes_) {
+      window_.record_guest_write();
     }
-    return total_count / to_seconds(duration);
+    for (window_.begin_round(waiting_count, is_limited_);
+         waiting_count > 0 && window_.has_capacity(0); --waiting_count) {
+      window_.record_start();
+    }
+    is_limited_ = !window_.has_capacity(0);
+    return waiting_count;
   }
 
-  static LatencyModel make_constant(Duration latency) {
-    return [latency](double /*rate*/) { return latency; };
+  // Returns the seconds until `change_count` changes have started, which follow an idle second.
+  double measure_start_seconds(std::size_t change_count) {
+    for (const TimePoint end = zone_.now + 1s; zone_.now < end;) {
+      run_round(0);
+    }
+    const TimePoint start_time = zone_.now;
+    while (change_count > 0) {
+      change_count = run_round(change_count);
+    }
+    return to_seconds(zone_.now - start_time);
   }
 
   Zone zone_{{}, TimePoint()};
   ChangeWindow window_{zone_};
+  bool has_guest_writes_ = true;
+  bool is_limited_ = false;
 };
 
 TEST_F(ChangeWindowTest, StartsAtTheHighestRateWithoutGuests) {
-  run_rounds(5s, false, make_constant(0ms));
-  EXPECT_NEAR(run_rounds(10s, true, make_constant(0ms)), kMaxRate, 15);
+  has_guest_writes_ = false;
+  EXPECT_NEAR(measure_start_seconds(2400), 2400 / kMaxRate, 0.15);
 }
 
-TEST_F(ChangeWindowTest, StartsAtTheRequiredRateAndAcceleratesWhileLatencyIsNormal) {
-  run_rounds(5s, false, make_constant(2ms));
-  EXPECT_LT(run_rounds(500ms, true, make_constant(2ms)), 2 * kRequiredRate);
-  run_rounds(3s, true, make_constant(2ms));
-  EXPECT_NEAR(run_rounds(10s, true, make_constant(2ms)), kMaxRate, 1);
-}
-
-TEST_F(ChangeWindowTest, KeepsTheRequiredRateHoweverLongLatencyIsElevated) {
-  run_rounds(5s, false, make_constant(2ms));
-  EXPECT_NEAR(run_rounds(300s, true, make_constant(3ms)), kRequiredRate, 1);
+TEST_F(ChangeWindowTest, StartsASmallBacklogAtTheRequiredRate) {
   EXPECT_EQ(ChangeWindow::get_required_rate(zone_), kRequiredRate);
+  EXPECT_NEAR(measure_start_seconds(500), 500 / kRequiredRate, 0.15);
+}
 
+TEST_F(ChangeWindowTest, SpreadsALargeBacklogOverAFixedDuration) {
+  for (const std::size_t change_count : {1500, 4300, 7000}) {
+    EXPECT_NEAR(measure_start_seconds(change_count), kBacklogSeconds, 0.15);
+  }
+}
+
+TEST_F(ChangeWindowTest, LowerSettingSlowsALargeBacklogInProportion) {
+  zone_.settings.chain_changes_per_minute /= 5;
+  EXPECT_NEAR(measure_start_seconds(4300), 5 * kBacklogSeconds, 0.25);
+}
+
+TEST_F(ChangeWindowTest, DoesNotExceedTheHighestRateForAnyBacklog) {
+  EXPECT_NEAR(measure_start_seconds(24'000), 24'000 / kMaxRate, 0.15);
+}
+
+TEST_F(ChangeWindowTest, ReturnsToTheRequiredRateAfterALargeBacklog) {
+  measure_start_seconds(8000);
+  EXPECT_NEAR(measure_start_seconds(500), 500 / kRequiredRate, 0.15);
+}
+
+TEST_F(ChangeWindowTest, SettingRaisesTheRateAboveTheHighestOne) {
   zone_.settings.chain_changes_per_minute = 6000;
-  EXPECT_NEAR(run_rounds(10s, true, make_constant(3ms)), 10'000, 20);
-}
-
-TEST_F(ChangeWindowTest, StaysBelowTheRateThatRaisesLatency) {
-  const auto get_latency = [](double rate) { return rate > 600 ? 10ms : 2ms; };
-  run_rounds(5s, false, get_latency);
-  const double rate = run_rounds(60s, true, get_latency);
-  EXPECT_GT(rate, 350);
-  EXPECT_LT(rate, 600);
-}
-
-TEST_F(ChangeWindowTest, KeepsTheRequiredRateWithoutABaseline) {
-  run_rounds(2s, true, make_constant(2ms));
-  run_rounds(2s, true, make_constant(2ms));
-  EXPECT_NEAR(run_rounds(10s, true, make_constant(2ms)), kRequiredRate, 1);
-}
-
-TEST_F(ChangeWindowTest, ShortDisturbanceDoesNotRaiseTheBaseline) {
-  run_rounds(20s, false, make_constant(2ms));
-  run_rounds(5s, false, make_constant(50ms));
-  EXPECT_NEAR(run_rounds(20s, true, make_constant(3ms)), kRequiredRate, 2);
-}
-
-TEST(SmallZoneChangeWindowTest, FewSamplesSufficeToKeepTheRequiredRate) {
-  Zone zone({}, TimePoint());
-  for (std::uint32_t number = 1; number <= 8; ++number) {
-    zone.update_server({.id = make_node_id(Role::kStorage, number)});
-  }
-  ChangeWindow window(zone);
-  int start_count = 0;
-  for (; zone.now < TimePoint(20s); zone.now += 100ms) {
-    const bool has_backlog = zone.now >= TimePoint(10s);
-    window.add_latency_sample(has_backlog ? 6ms : 1ms);
-    for (window.begin_round(has_backlog); has_backlog && window.has_capacity(0); ++start_count) {
-      window.record_start();
-    }
-  }
-  EXPECT_NEAR(start_count, 500, 10);
+  EXPECT_NEAR(measure_start_seconds(100'000), 10, 0.15);
 }
 
 TEST_F(ChangeWindowTest, LimitsRunningChangesByServerCountAndSetting) {

@@ -71,7 +71,7 @@ bool is_available_holder(const Zone& zone, const Replica& replica) {
 // Whether `replica` is retained and its server can take part in a chain change.
 bool is_joinable(const Zone& zone, const Volume& volume, const Replica& replica) {
   return is_present_holder(zone, replica) && !zone.is_at_gap_limit(volume, replica) &&
-         !zone.get_server(replica.server).view.is_held_down;
+         !volume.is_preserved(replica) && !zone.get_server(replica.server).view.is_held_down;
 }
 
 bool can_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
@@ -138,7 +138,7 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
     const Server& server = zone.get_server(replica.server);
     const bool is_retained = replica.role == ReplicaRole::kRetained;
     if ((!replica.is_member() && !is_retained) || replica.is_temporary ||
-        zone.is_destroyed(replica) || zone.is_leaving(replica)) {
+        zone.is_destroyed(replica) || zone.is_leaving(replica) || volume.is_preserved(replica)) {
       return false;
     }
     return !server.is_overdue &&
@@ -310,7 +310,7 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
   }
   return select_replicas(volume, [&](const Replica& replica) {
     if (replica.is_member() || replica.role == ReplicaRole::kDeleting ||
-        zone.is_destroyed(replica)) {
+        zone.is_destroyed(replica) || volume.is_preserved(replica)) {
       return false;
     }
     if (replica.role == ReplicaRole::kRetained && is_needed_for_repair(zone, volume, replica)) {

@@ -36,6 +36,7 @@ class VolumeQueue {
   void erase(VolumeId id);
   // Returns the first entry, or the first one after `cursor`.
   [[nodiscard]] std::optional<Entry> find_next(const std::optional<Entry>& cursor) const;
+  [[nodiscard]] std::size_t size() const { return entries_.size(); }
   [[nodiscard]] bool contains(VolumeId id) const { return priorities_.contains(id); }
   [[nodiscard]] bool contains(VolumeId id, Urgency urgency) const;
 

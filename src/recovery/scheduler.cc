@@ -121,6 +121,7 @@ class RecoveryScheduler::Implementation {
   recovery::MoveTable moves{zone};
   recovery::LoadRelief load_relief{zone, placement, moves};
   absl::btree_set<VolumeId> damaged_volumes;
+  absl::btree_set<VolumeId> volumes_with_preserved_replica;
   VolumeId scrub_cursor = 0;
   double scrub_credit = 0;
 
@@ -147,6 +148,11 @@ class RecoveryScheduler::Implementation {
       damaged_volumes.insert(id);
     } else {
       damaged_volumes.erase(id);
+    }
+    if (volume != nullptr && !zone.list_preserved_replicas(*volume).empty()) {
+      volumes_with_preserved_replica.insert(id);
+    } else {
+      volumes_with_preserved_replica.erase(id);
     }
     if (volume == nullptr) {
       copies.set_backfills(id, {});
@@ -354,7 +360,7 @@ void RecoveryScheduler::update_server(const ServerView& server, TimePoint now) {
 }
 
 void RecoveryScheduler::add_latency_sample(NodeId server, Duration latency) {
-  implementation_->changes.add_latency_sample(latency);
+  implementation_->changes.record_guest_write();
   if (const recovery::ServerIndex index = implementation_->zone.find_server(server);
       index != recovery::kNoServer) {
     implementation_->load_relief.add_latency_sample(index, latency);
@@ -533,6 +539,17 @@ bool RecoveryScheduler::is_needed_for_repair(VolumeId volume_id, NodeId server) 
   replica.role = recovery::ReplicaRole::kRetained;
   return !zone.is_destroyed(replica) &&
          recovery::is_needed_for_repair(zone, with_retained, replica);
+}
+
+std::vector<NodeId> RecoveryScheduler::list_preserved_replicas(VolumeId volume_id) const {
+  const Volume* volume = implementation_->zone.find_volume(volume_id);
+  return volume != nullptr ? implementation_->zone.list_preserved_replicas(*volume)
+                           : std::vector<NodeId>();
+}
+
+std::vector<VolumeId> RecoveryScheduler::list_volumes_with_preserved_replica() const {
+  const absl::btree_set<VolumeId>& ids = implementation_->volumes_with_preserved_replica;
+  return {ids.begin(), ids.end()};
 }
 
 std::vector<BlockedVolume> RecoveryScheduler::list_blocked_volumes(std::size_t max_count) const {

@@ -111,6 +111,9 @@ class RecoveryScheduler {
   [[nodiscard]] bool is_sole_holder(VolumeId volume_id, NodeId server) const;
   // Returns whether the replica on `server` would be kept for a repair if it were still retained.
   [[nodiscard]] bool is_needed_for_repair(VolumeId volume_id, NodeId server) const;
+  // Returns the servers whose replica has lost writes that are kept until the operator decides.
+  [[nodiscard]] std::vector<NodeId> list_preserved_replicas(VolumeId volume_id) const;
+  [[nodiscard]] std::vector<VolumeId> list_volumes_with_preserved_replica() const;
   [[nodiscard]] std::vector<BlockedVolume> list_blocked_volumes(std::size_t max_count) const;
   // Returns whether the server is reachable and has less than the reserve free.
   [[nodiscard]] bool is_server_full(NodeId server) const;

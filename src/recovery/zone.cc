@@ -184,7 +184,7 @@ void Zone::update_volume(const proto::Volume& record) {
   if (is_new) {
     entry->second = std::make_unique<Volume>();
     highest_volume_id_ = std::max(highest_volume_id_, id);
-    volume_ids_.insert(id);
+    volume_ids_.insert(volume_ids_.end(), id);
   }
   Volume& volume = *entry->second;
   if (!is_new) {
@@ -197,6 +197,7 @@ void Zone::update_volume(const proto::Volume& record) {
     volume.epoch_time = now;
   }
   volume.rollbacks = record.rollbacks();
+  volume.accepted_loss_epoch = has_unaccepted_loss(record) ? 0 : record.data_loss().epoch();
   replace_replicas(volume, record);
   for (Replica& replica : volume.replicas) {
     if (!replica.is_member() && replica.role != ReplicaRole::kRetained) {
@@ -218,8 +219,8 @@ void Zone::replace_replicas(Volume& volume, const proto::Volume& record) {
       return;
     }
     const Replica* known = previous.find_replica(server);
-    if (known == nullptr) {
-      servers_[server].volumes.insert(volume.id);
+    if (auto& ids = servers_[server].volumes; known == nullptr) {
+      ids.insert(ids.end(), volume.id);  // A new leader loads them in ascending order.
     }
     Replica& replica = volume.replicas.emplace_back(known != nullptr ? *known : Replica{server});
     const ReplicaRole previous_role = std::exchange(replica.role, role);
@@ -357,7 +358,7 @@ void Zone::refresh_volume(Volume& volume) {
       std::exchange(volume.is_unsettled,
                     is_draining || (!volume.is_healthy && !is_rebalancing && volume.epoch != 0));
   if (volume.is_unsettled && !was_unsettled) {
-    unsettled_volumes_.insert(volume.id);
+    unsettled_volumes_.insert(unsettled_volumes_.end(), volume.id);
   } else if (!volume.is_unsettled && was_unsettled) {
     unsettled_volumes_.erase(volume.id);
   }
@@ -413,7 +414,7 @@ void Zone::derive_volume_state(Volume& volume) const {
         is_filling && volume.copy_count > 0 ? volume.get_allocation_bytes(replica) : 0;
     const bool will_rejoin = replica.role == ReplicaRole::kRetained && !replica.is_temporary &&
                              !is_destroyed(replica) && !is_leaving(replica) &&
-                             volume.copy_count < kCopyCount;
+                             !volume.is_preserved(replica) && volume.copy_count < kCopyCount;
     replica.missed_bytes = will_rejoin ? volume.get_allocation_bytes(replica) : 0;
   }
 }
@@ -424,7 +425,8 @@ std::uint64_t Zone::sum_uncopied_bytes(const Volume& volume) const {
   bool has_source = false;
   for (const Replica& replica : volume.replicas) {
     has_source |= is_present(replica);
-    if (is_present(replica) && replica.role != ReplicaRole::kDeleting && !is_leaving(replica)) {
+    if (is_present(replica) && replica.role != ReplicaRole::kDeleting && !is_leaving(replica) &&
+        !volume.is_preserved(replica)) {
       // A new copy holds nothing outdated, whereas its missing_bytes count every overwrite.
       const bool is_new_copy = volume.is_active(replica) && replica.gaps.contains(1);
       sizes.push_back(is_new_copy && volume.copy_count > 0 ? volume.get_allocation_bytes(replica)
@@ -575,6 +577,16 @@ bool Zone::is_destroyed(const Replica& replica) const {
   const ServerView& view = servers_[replica.server].view;
   return view.is_lost ||
          (view.disk_id != 0 && replica.disk_id != 0 && view.disk_id != replica.disk_id);
+}
+
+std::vector<NodeId> Zone::list_preserved_replicas(const Volume& volume) const {
+  std::vector<NodeId> nodes;
+  for (const Replica& replica : volume.replicas) {
+    if (volume.is_preserved(replica) && !is_destroyed(replica)) {
+      nodes.push_back(servers_[replica.server].view.id);
+    }
+  }
+  return nodes;
 }
 
 std::uint64_t Zone::get_usable_space(const Volume& volume, ServerIndex server,

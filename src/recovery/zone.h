@@ -144,6 +144,9 @@ struct Replica {
   IntervalSet gaps;
   std::shared_ptr<const ReplicaDamage> damage;  // Null if none is known.
 
+  [[nodiscard]] LogPosition get_log_position() const {
+    return {prepared_epoch, known_epoch, commit_index};
+  }
   [[nodiscard]] bool is_member() const { return role == ReplicaRole::kMember; }
   // Whether it lacks the start of the log, as a new copy or a temporary member does.
   [[nodiscard]] bool is_new() const { return gaps.contains(1); }
@@ -174,6 +177,7 @@ struct Volume {
   absl::InlinedVector<Replica, kCopyCount> replicas;  // One per server; members first, in order.
   TimePoint epoch_time;                               // When this leader learned of `epoch`.
   Rollbacks rollbacks;
+  Epoch accepted_loss_epoch = 0;  // The operator has accepted what the rollbacks through it lost.
   TimePoint status_request_time = TimePoint::min();
   bool is_changing = false;
   TimePoint change_time;  // When is_changing was last set.
@@ -204,11 +208,18 @@ struct Volume {
   [[nodiscard]] bool is_full(const Replica& replica) const;
   // A divergent replica is emptied when it joins, so it waits for a full member to copy from.
   [[nodiscard]] bool is_join_deferred(const Replica& replica) const {
-    return copy_count == 0 && is_divergent(replica);
+    return (copy_count == 0 && is_divergent(replica)) || is_preserved(replica);
   }
   [[nodiscard]] bool is_divergent(const Replica& replica) const {
-    return catena::is_divergent({replica.prepared_epoch, replica.known_epoch, replica.commit_index},
-                                rollbacks);
+    return catena::is_divergent(replica.get_log_position(), rollbacks);
+  }
+  // Whether `replica` has the only copy of writes whose loss nobody has accepted. It is then
+  // neither emptied nor deleted.
+  [[nodiscard]] bool is_preserved(const Replica& replica) const {
+    const proto::Rollback* rollback =
+        find_discarding_rollback(replica.get_log_position(), rollbacks);
+    return !replica.is_member() && rollback != nullptr && !rollback->is_assumed() &&
+           rollback->epoch() > accepted_loss_epoch;
   }
   [[nodiscard]] bool needs_reordering() const { return is_healthy && reordering.epoch == epoch; }
   // Lower is more urgent. `copies` is the number of copies that the volume counts as having.
@@ -272,6 +283,8 @@ class Zone {
   [[nodiscard]] bool is_present(const Replica& replica) const {
     return servers_[replica.server].view.is_reachable && !is_destroyed(replica);
   }
+  // Returns the servers of those that still exist.
+  [[nodiscard]] std::vector<NodeId> list_preserved_replicas(const Volume& volume) const;
   // Whether `replica` may refuse a new epoch, because it could not record what it has missed.
   [[nodiscard]] bool is_at_gap_limit(const Volume& volume, const Replica& replica) const {
     return !volume.is_active(replica) &&

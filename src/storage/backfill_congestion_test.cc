@@ -19,12 +19,22 @@ class BackfillWindowTest : public testing::Test {
       proto::BackfillProbe reply = parse_protobuf<proto::BackfillProbe>(message.body).value();
       reply.set_is_disk_slow(is_receiver_slow_);
       if (is_receiver_alive_) {
-        loop_.start_timer(link_free_time_ - now + kRoundTrip, [this, reply] {
+        loop_.start_timer(link_free_time_ - now + draw_round_trip(), [this, reply] {
           window_.handle_message(receiver_, MessageType::kBackfillProbeReply,
                                  Buffer::copy_from(to_bytes(reply.SerializeAsString())));
         });
       }
     });
+  }
+
+  Duration draw_round_trip() {
+    return kRoundTrip + world_.get_random().draw_duration(0ns, jitter_);
+  }
+
+  void record_guest_latencies() {
+    for (int count = 0; count < 100; ++count) {
+      window_.record_guest_latency(draw_round_trip() + draw_round_trip());
+    }
   }
 
   void send_replies() {
@@ -54,6 +64,7 @@ class BackfillWindowTest : public testing::Test {
   EventLoop& loop_ = process_.get_loop();
   BackfillWindow window_{loop_, process_.get_transport(), [this] { send_replies(); }};
   double link_rate_ = 100.0 * kMiB;
+  Duration jitter_{};  // Of a round trip, whatever is queued.
   bool is_receiver_slow_ = false;
   bool is_receiver_alive_ = true;
   TimePoint link_free_time_;
@@ -67,6 +78,21 @@ TEST_F(BackfillWindowTest, UsesTheLinkWithAShortQueueAlsoAfterItSlowsDown) {
   link_rate_ /= 10;
   EXPECT_GT(measure_utilization(), 0.8);
   EXPECT_LT(longest_queue_, 2ms);
+}
+
+TEST_F(BackfillWindowTest, ToleratesOnlyTheJitterThatGuestsHadBeforeTheReplies) {
+  jitter_ = 10ms;
+  world_.run_for(2s);
+  EXPECT_LT(measure_utilization(), 0.01);
+  record_guest_latencies();
+  EXPECT_LT(measure_utilization(), 0.01);
+
+  window_.set_disk_slow(true);
+  world_.run_for(2s);
+  record_guest_latencies();
+  window_.set_disk_slow(false);
+  EXPECT_GT(measure_utilization(), 0.2);
+  EXPECT_LT(longest_queue_, jitter_);
 }
 
 TEST_F(BackfillWindowTest, YieldsToASlowDiskAtEitherEnd) {

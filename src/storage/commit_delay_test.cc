@@ -59,6 +59,20 @@ TEST_F(CommitDelayTest, SteadyWriterDoesNotWaitForDelayedCredit) {
   }
 }
 
+TEST_F(CommitDelayTest, SteadyWriterOutgrowsTheStandingCredit) {
+  get_world().run_for(3s);  // Releases the credit of the large write.
+  for (int count = 0; count < 20; ++count) {
+    write_through_tail('b');
+    get_world().run_for(kMaxCommitDelay / 10);
+  }
+  get_world().run_for(kMaxCommitDelay);
+  for (int count = 0; count < 3; ++count) {
+    write_through_tail('c');
+  }
+  get_world().run_for(kMaxCommitDelay / 4);
+  EXPECT_EQ(count_uncommitted_blocks(kHead), 3);
+}
+
 TEST_F(CommitDelayTest, AcknowledgedWriteSurvivesTheLossOfTheOnlyMemberThatCommittedIt) {
   write_through_tail('b');
   ASSERT_NE(count_uncommitted_blocks(kMiddle), 0);

@@ -136,28 +136,43 @@ void dispatch_owner_answer(ReplicaTable& table, NodeId sender, const Buffer& bod
   }
 }
 
-void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
-  const auto request = body.take_value<ReadRequest>();
-  if (!request) {
-    return;
-  }
-  const auto view = body.take_value<ReadView>();
-  const Replica* replica = table.find_replica(request->volume);
-  if (ChainMember* member = replica == nullptr ? nullptr : replica->find_member(request->epoch)) {
+// Runs `handler` with the member that serves the read's epoch, or refuses the read.
+template <typename Handler>
+void dispatch_read(ReplicaTable& table, NodeId gateway, const ReadRequest& request,
+                   std::optional<ReadView> view, Handler handler) {
+  const Replica* replica = table.find_replica(request.volume);
+  if (ChainMember* member = replica == nullptr ? nullptr : replica->find_member(request.epoch)) {
     // A hidden volume is reverted, so a gateway that is cut off must not use its live blocks.
     if (const proto::Volume& record = replica->find_log()->get_activation();
-        request->max_interval_count == kRecordQuery ||
+        request.max_interval_count == kRecordQuery ||
         (record.spec().is_hidden() && view.value_or(ReadView()).snapshot_id == 0)) {
-      send_protobuf(table.get_context().transport, sender, Lane::kData, MessageType::kChainUpdate,
+      send_protobuf(table.get_context().transport, gateway, Lane::kData, MessageType::kChainUpdate,
                     record);
     }
-    member->handle_read(sender, *request, view);
-  } else if (!try_hold_request(
-                 table, *request,
-                 {MessageType::kReadRequest, request->client_id, request->request_id}, 0,
-                 [=](ChainMember& activated) { activated.handle_read(sender, *request, view); })) {
-    send_read_reply(table.get_context().transport, sender, *request,
-                    refuse_request(table, sender, request->volume, request->epoch));
+    handler(*member);
+  } else if (!try_hold_request(table, request,
+                               {MessageType::kReadRequest, request.client_id, request.request_id},
+                               0, handler)) {
+    send_read_reply(table.get_context().transport, gateway, request,
+                    refuse_request(table, gateway, request.volume, request.epoch));
+  }
+}
+
+void dispatch_direct_read(ReplicaTable& table, NodeId sender, Buffer body) {
+  if (const auto request = body.take_value<ReadRequest>()) {
+    const auto view = body.take_value<ReadView>();
+    dispatch_read(table, sender, *request, view,
+                  [=](ChainMember& member) { member.handle_read(sender, *request, view); });
+  }
+}
+
+void dispatch_chain_read(ReplicaTable& table, NodeId sender, Buffer body) {
+  const auto read = body.take_value<ChainRead>();
+  if (read && get_role(read->gateway) == Role::kGateway &&
+      (get_role(sender) == Role::kStorage || sender == read->gateway)) {
+    const auto view = body.take_value<ReadView>();
+    dispatch_read(table, read->gateway, read->request, view,
+                  [=](ChainMember& member) { member.handle_chain_read(sender, *read, view); });
   }
 }
 
@@ -170,6 +185,20 @@ void relay_reply(ReplicaTable& table, const std::optional<Reply>& reply) {
     member->handle_relayed_reply();
   }
   send_reply(table.get_context().transport, get_route(*reply).gateway, *reply);
+}
+
+// The first Commit of an epoch is unrequested, and may precede this member's activation.
+void dispatch_commit(ReplicaTable& table, NodeId sender, Buffer& body) {
+  const auto commit = body.take_value<Commit>();
+  if (!commit) {
+    return;
+  }
+  if (ChainMember* member = find_member(table, *commit)) {
+    member->handle_commit(sender, *commit);
+  } else {
+    try_hold_request(table, *commit, {MessageType::kCommit, std::to_underlying(sender), 0}, 0,
+                     [=](ChainMember& activated) { activated.handle_commit(sender, *commit); });
+  }
 }
 
 void dispatch_change_reply(ReplicaTable& table, NodeId sender, const Buffer& body) {
@@ -201,9 +230,7 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
       });
       break;
     case MessageType::kCommit:
-      dispatch_to_member<Commit>(table, body, [&](ChainMember& member, const Commit& commit) {
-        member.handle_commit(sender, commit);
-      });
+      dispatch_commit(table, sender, body);
       break;
     case MessageType::kLeaseRequest:
       dispatch_to_replica<Lease>(table, body, [&](Replica& replica, const Lease& lease) {
@@ -282,7 +309,9 @@ void dispatch_message(ReplicaTable& table, NodeId sender, Lane lane, MessageType
   } else if (type == MessageType::kOwnerQueryReply) {
     dispatch_owner_answer(table, sender, body);
   } else if (type == MessageType::kReadRequest) {
-    dispatch_read(table, sender, std::move(body));
+    dispatch_direct_read(table, sender, std::move(body));
+  } else if (type == MessageType::kChainRead) {
+    dispatch_chain_read(table, sender, std::move(body));
   } else if (type == MessageType::kPing) {
     answer_probe(table, sender, body);
   } else if (type == MessageType::kProbeRequest) {

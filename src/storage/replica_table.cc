@@ -278,11 +278,13 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
                            ((metrics.appended_bytes + metrics.read_bytes +
                              metrics.sent_recovery_bytes + metrics.received_recovery_bytes) /
                             kBytesPerWorkUnit));
-  heartbeat.set_hop_latency_ns(context_.forwarding.take_hop_latency().count());
+  if (const Duration latency = context_.forwarding.take_hop_latency(); latency != 0ns) {
+    heartbeat.set_hop_latency_ns(latency.count());
+    block_server_.get_window().record_guest_latency(latency);
+  }
   heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
   heartbeat.set_received_recovery_bytes(context_.metrics.received_recovery_bytes);
   heartbeat.set_repaired_block_count(context_.metrics.repaired_block_count);
-  heartbeat.set_has_small_requests(context_.contention.has_small_requests(now));
   heartbeat.set_replica_count(stored_volumes_.size());
   heartbeat.set_inventory_digest(inventory_digest_);
   if (const proto::DiskStamp* stamp = stamper_->find_echo()) {
@@ -376,6 +378,11 @@ void ReplicaTable::start_ticks(VolumeId volume) {
 }
 
 proto::ServerReports& ReplicaTable::get_reports() {
+  are_reports_urgent_ = true;
+  return get_pending_reports();
+}
+
+proto::ServerReports& ReplicaTable::get_pending_reports() {
   if (!reports_) {
     reports_.emplace().set_incarnation(config_link_.get_incarnation());
     context_.loop.defer(lifetime_.guard([this] { send_reports(); }));
@@ -385,6 +392,10 @@ proto::ServerReports& ReplicaTable::get_reports() {
 
 void ReplicaTable::report_status(VolumeId volume) {
   *get_reports().add_statuses() = get_or_add_replica(volume).make_status();
+}
+
+void ReplicaTable::report_background_status(VolumeId volume) {
+  *get_pending_reports().add_statuses() = get_or_add_replica(volume).make_status();
 }
 
 Replica& ReplicaTable::get_or_add_replica(VolumeId volume) {
@@ -418,7 +429,13 @@ void ReplicaTable::handle_grant(const proto::Grant& grant) {
 }
 
 void ReplicaTable::send_reports() {
-  context_.store.sync(lifetime_.guard([this, reports = *std::exchange(reports_, std::nullopt)] {
+  context_.store.sync(lifetime_.guard([this, reports = *std::exchange(reports_, std::nullopt),
+                                       is_urgent = std::exchange(are_reports_urgent_, false)] {
+    if (!is_urgent) {
+      status_batch_.add_statuses(reports);
+      return;
+    }
+    status_batch_.send_statuses();
     config_link_.send_to_leader(MessageType::kServerReports, reports);
   }));
 }

@@ -13,6 +13,7 @@
 #include "storage/config_link.h"
 #include "storage/disk_stamper.h"
 #include "storage/exclusion_participant.h"
+#include "storage/status_batch.h"
 #include "storage/storage_options.h"
 #include "wire/revocation_log.h"
 
@@ -53,6 +54,7 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   void start_ticks(VolumeId volume) override;
   proto::ServerReports& get_reports() override;
   void report_status(VolumeId volume) override;
+  void report_background_status(VolumeId volume) override;
   PeerMonitor& get_peer_monitor() override { return peer_monitor_; }
 
  private:
@@ -66,6 +68,7 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   void record_deleted_volume(VolumeId volume, bool is_partly_deleted);
   void handle_grant(const proto::Grant& grant);
   void add_stall_reports(proto::Heartbeat& heartbeat, TimePoint now);
+  proto::ServerReports& get_pending_reports();
   void send_reports();
   void handle_tick();
   void store_metadata();
@@ -91,6 +94,8 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   bool may_have_lost_reports_ = false;
   std::uint64_t reported_used_blocks_ = 0;  // Of the store, at the last report_usage.
   std::optional<proto::ServerReports> reports_;
+  bool are_reports_urgent_ = false;
+  StatusBatch status_batch_{context_.loop, config_link_};
 
   std::set<VolumeId> ticking_volumes_;
   bool has_stalls_ = false;

@@ -257,6 +257,114 @@ TEST_F(SnapshotTest, RetainedReplicaIsBackfilledFromASourceWithANewerTable) {
   EXPECT_EQ(count_used_blocks(2), 4);
 }
 
+class BackfillPastDeletionTest : public SnapshotTest {
+ protected:
+  void copy_blocks(std::uint32_t source, std::uint32_t destination) {
+    chain_.get_world().run_for(1s);
+    ASSERT_EQ(chain_.run_grant(source, destination, kGiB, 30s).state(),
+              proto::GrantReport::FINISHED);
+  }
+
+  // Server 2 is retained with snapshots 1 and 2, and lacks a write of the second.
+  void start_with_partial_replica() {
+    start_chain();
+    write_blocks("aa");
+    create_snapshot(1);
+    chain_.change_chain({0, 1});
+    write_blocks("bb");
+    create_snapshot(2);
+    chain_.change_chain({0, 1, 2});
+    chain_.get_world().run_for(3s);
+    chain_.change_chain({0, 1});
+  }
+
+  // Requires that servers 2 and 3 are the chain, whose log ends before the deletion.
+  void expect_second_snapshot_deleted() {
+    for (const std::uint32_t server : {2, 3}) {
+      EXPECT_EQ(read_blocks(server, 1), "aa..");
+      EXPECT_EQ(read_blocks(server, 2),
+                fmt::format("status {}", std::to_underlying(ReplyStatus::kNoSnapshot)));
+      EXPECT_THAT(chain_.get_status(server).snapshots().hidden_ids(), ElementsAre(2));
+    }
+  }
+
+  void continue_from_retained_replica() {
+    copy_blocks(1, 2);
+    chain_.get_world().run_for(3s);
+    chain_.restart(2);
+    chain_.change_chain({2, 3});
+    copy_blocks(2, 3);
+  }
+};
+
+TEST_F(BackfillPastDeletionTest, RollbackBringsBackNoDeletedSnapshot) {
+  start_with_partial_replica();
+  write_blocks("c");
+  ASSERT_EQ(delete_snapshot(2), "");
+
+  continue_from_retained_replica();
+
+  expect_second_snapshot_deleted();
+  // It reuses an index from before the deletion.
+  ASSERT_EQ(create_snapshot(3), "");
+  EXPECT_EQ(read_blocks(3, 3), read_blocks(3, kLiveId));
+}
+
+TEST_F(BackfillPastDeletionTest, RollbackBringsBackNoSnapshotThatARevertHasDeleted) {
+  start_with_partial_replica();
+  ASSERT_EQ(force_revert(1), "");
+
+  continue_from_retained_replica();
+
+  expect_second_snapshot_deleted();
+}
+
+// Server 2 has never had the snapshot, but server 3 takes its word for the version that it lacks.
+TEST_F(BackfillPastDeletionTest, MergeOfPartialReplicasBringsBackNoDeletedSnapshot) {
+  start_chain();
+  write_blocks("aa");
+  create_snapshot(1);
+  chain_.change_chain({0, 1});
+  write_blocks("bb");
+  chain_.change_chain({0, 1, 2, 3});
+  chain_.change_chain({0, 1, 3});
+  create_snapshot(2);
+  chain_.get_world().run_for(3s);
+  chain_.change_chain({0, 1});
+  write_blocks("c");
+  ASSERT_EQ(delete_snapshot(2), "");
+  copy_blocks(1, 2);
+
+  chain_.change_chain({3, 2});
+  copy_blocks(2, 3);
+  copy_blocks(3, 2);
+
+  expect_second_snapshot_deleted();
+}
+
+// The row of docs/known-issues.md about a damaged former copy.
+TEST_F(SnapshotTest, ExpectedFailureRetainedReplicaIsRepairedOnlyOnceItRejoins) {
+  start_chain();
+  write_blocks("ab");
+  create_snapshot(1);
+  chain_.get_world().run_for(3s);
+  chain_.corrupt_block(2, 'a');
+  chain_.corrupt_block(1, 'a');
+  run_grant(2, proto::Grant::SCRUB);
+  ASSERT_EQ(read_blocks(1, 1), "ab..");  // Repairs the source of the grants.
+  chain_.change_chain({0, 1});
+  create_snapshot(2);
+
+  EXPECT_EQ(chain_.run_grant(1, 2, kGiB, 30s, proto::Grant::REPAIR).state(),
+            proto::GrantReport::FAILED);
+  EXPECT_TRUE(chain_.get_status(2).has_damage());
+
+  chain_.change_chain({0, 1, 2});
+  run_grant(2);
+  EXPECT_EQ(run_grant(2, proto::Grant::REPAIR), 1);
+  EXPECT_EQ(read_blocks(2, 2), "ab..");
+}
+
 TEST_F(SnapshotTest, ReadWaitsForARevertThatTheTailMayHaveCommitted) {
   start_chain();
   create_snapshot(1);

@@ -112,7 +112,6 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
         if (reply->has_stamp_offer()) {
           replicas_->handle_stamp_offer(reply->term(), reply->stamp_offer());
         }
-        replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
         replicas_->get_context().ledger.set_space_expected(reply->is_space_expected());
         replicas_->get_context().ungranted_bandwidth =
             std::max(reply->ungranted_bandwidth(), kMinUngrantedBandwidth);
@@ -124,6 +123,8 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
       config_link_.observe_leader(sender, poll->term());
     }
     config_link_.send_heartbeat();
+  } else if (type == MessageType::kPing) {
+    transport_.send(sender, Lane::kBulk, MessageType::kPong, {});
   } else if (type == MessageType::kRegistrationReply) {
     if (const auto reply = parse_protobuf<proto::RegistrationReply>(body)) {
       config_link_.handle_registration_reply(*reply);

@@ -66,15 +66,6 @@ TEST_F(StorageServerTest, WriteIsNotAcknowledgedBeforeTheHeadHasPersistedIt) {
   expect_block(2, 1, make_block(0));
 }
 
-TEST_F(StorageServerTest, TailReportsTheCongestedDiskOfTheHead) {
-  ASSERT_EQ(send_write(make_request(Operation::kWrite, 0, kBlockSize), 'a', 2), ReplyStatus::kOk);
-  EXPECT_EQ(get_last_contention(), Contention::kShared);
-
-  get_disk(0).get_faults() = {.min_latency = 50ms, .max_latency = 60ms};
-  ASSERT_EQ(send_write(make_request(Operation::kWrite, 0, kBlockSize), 'b', 2), ReplyStatus::kOk);
-  EXPECT_EQ(get_last_contention(), Contention::kCongested);
-}
-
 TEST_F(StorageServerTest, RestartedServerDoesNotResumeItsEpoch) {
   restart(2);
 

@@ -291,6 +291,22 @@ TEST_F(LayerTest, MergeWaitsForARepairThatNeedsNoFreeSpace) {
   expect_clean(10);
 }
 
+// The row of docs/known-issues.md about a deletion beside damage. The source has lost block 0 of
+// the lower layer, which this replica holds, and has no later write of it.
+TEST_F(LayerTest, ExpectedFailureDeletionLeavesAnIntactBlockBelowALostPage) {
+  write({0, 10});
+  const LogIndex snapshot = create_snapshot();
+  force_checkpoint();
+  write({9, 10});
+  damage_newest_page();
+  ASSERT_EQ(read_version(0, snapshot), 1);
+
+  delete_snapshot(snapshot);
+  ASSERT_TRUE(install(kVolume, make_batch({0, 1, 1, ExtentKind::kLost}, {{1, 5}}), 0));
+
+  EXPECT_THAT(read(kVolume, {0, 1})->damaged_blocks, ElementsAre(0));
+}
+
 // Full-sized pages, and more entries in each layer than one lookup or one step of a merge takes.
 class LargeLayerTest : public LayerTest {
  protected:

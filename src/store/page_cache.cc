@@ -41,8 +41,12 @@ std::optional<std::vector<MapEntry>> decode_page(const Buffer& block, const Page
 
 }  // namespace
 
-PageCache::PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count)
-    : io_(io), geometry_(geometry), max_page_count_(max_page_count) {}
+PageCache::PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count,
+                     std::uint64_t max_resident_bytes)
+    : io_(io),
+      geometry_(geometry),
+      max_page_count_(max_page_count),
+      resident_map_(max_resident_bytes) {}
 
 PageCache::~PageCache() {
   for (const auto& page : busy_) {
@@ -212,6 +216,7 @@ void PageCache::set_state(CachedPage& page, State state) {
 }
 
 void PageCache::add_page(BlockMap& map, Page page, State state) {
+  resident_map_.remove_page(page->second.stored.location);
   PageList& list = get_list(state);
   CachedPage& cached = *list.emplace_back(std::make_shared<CachedPage>());
   cached.state = state;
@@ -243,6 +248,7 @@ void PageCache::release_location(PageSummary& summary) {
   if (location == kNoLocation) {
     return;
   }
+  resident_map_.remove_page(location);
   const bool is_being_written =
       summary.cached != nullptr && summary.cached->state == State::kWriting;
   if (summary.write_generation == generation_ && !is_being_written) {
@@ -358,7 +364,9 @@ void PageCache::evict_clean_pages() {
     if (std::exchange(cached.is_referenced, false) || clean_.front().use_count() > 1) {
       set_state(cached, State::kClean);
     } else {
-      cached.map->pages.at(cached.first_block).cached = nullptr;
+      PageSummary& summary = cached.map->pages.at(cached.first_block);
+      summary.cached = nullptr;
+      resident_map_.add_page(summary.stored.location, cached.entries);
       clean_.pop_front();
     }
   }

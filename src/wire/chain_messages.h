@@ -7,8 +7,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/block.h"
 #include "base/ids.h"
-#include "wire/contention.h"
 
 namespace catena {
 
@@ -26,7 +26,7 @@ struct Progress {
   std::uint32_t probe_number = 0;    // The head raises it to get a current `may_allocate`.
   std::uint16_t resend_count = 0;    // How often the sender has resent records, modulo 2^16.
   std::uint8_t needs_reply = 0;      // 1 asks every later member for a Commit.
-  Contention contention = Contention::kNone;  // The highest of the sender and its predecessors.
+  std::uint8_t reserved = 0;
 };
 static_assert(sizeof(Progress) == 56);
 

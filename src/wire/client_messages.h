@@ -6,8 +6,8 @@
 #include <array>
 #include <cstdint>
 
+#include "base/block.h"
 #include "base/ids.h"
-#include "wire/contention.h"
 
 namespace catena {
 
@@ -104,7 +104,7 @@ struct WriteReply {
   Operation operation = Operation::kWrite;
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
-  Contention contention = Contention::kNone;
+  std::uint8_t padding = 0;
   std::uint8_t is_version_2 = 0;  // That of the request.
   std::uint64_t reserved = 0;
 };
@@ -151,8 +151,7 @@ struct ReadReply {
   std::uint64_t block_count = 0;
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
-  Contention contention = Contention::kNone;
-  std::uint8_t reserved = 0;
+  std::uint16_t reserved = 0;
 };
 static_assert(sizeof(ReadReply) == 40);
 

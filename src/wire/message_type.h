@@ -22,6 +22,7 @@ enum class MessageType : std::uint16_t {
   kOwnershipReply = 10,     // proto::OwnershipReply
   kOwnerQuery = 11,         // proto::OwnerQuery
   kOwnerQueryReply = 12,    // proto::OwnerQuery
+  kChainRead = 13,          // ChainRead; also from a member to its successor
 
   // Between storage servers.
   kAppend = 16,              // Progress, then a record

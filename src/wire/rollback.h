@@ -32,6 +32,12 @@ bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks);
 // Also true if the replica belongs to a successor of the volume's epoch that a rebuild has missed.
 bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volume);
 
+// Returns whether a divergent replica has revealed a loss that the operator has not accepted.
+inline bool has_unaccepted_loss(const proto::Volume& volume) {
+  return volume.data_loss().cause() == proto::DataLoss::DIVERGENT_REPLICA &&
+         !volume.data_loss().is_accepted();
+}
+
 // Adds `rollback` in the order of the epochs. Beyond a limit it merges two neighbors, which makes
 // no replica less divergent, and only one whose last epoch lies between them more so. It therefore
 // prefers two with none of the `retained` replicas between them.

@@ -30,8 +30,7 @@ struct Version2Reply {
   std::uint32_t operation = 0;
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
-  Contention contention = Contention::kNone;
-  std::uint8_t reserved = 0;
+  std::uint16_t reserved = 0;
   // The table version, the generation, the commit index with kCommitIndexFlag, or kReadOnlyVolume.
   std::uint64_t result = 0;
 };
@@ -99,8 +98,7 @@ void send_write_reply(Transport& transport, NodeId receiver, const WriteReply& r
                         .gateway = reply.gateway,
                         .operation = std::to_underlying(reply.operation),
                         .status = reply.status,
-                        .retry_after_ms = reply.retry_after_ms,
-                        .contention = reply.contention};
+                        .retry_after_ms = reply.retry_after_ms};
   if (reply.status == ReplyStatus::kOk) {
     encoded.result = kCommitIndexFlag | static_cast<std::uint64_t>(reply.commit_index);
   } else if (reply.status == ReplyStatus::kReadOnly) {
@@ -178,7 +176,6 @@ std::optional<WriteReply> parse_write_reply(MessageType type, const Buffer& body
                    .operation = Operation{encoded->operation},
                    .status = encoded->status,
                    .retry_after_ms = encoded->retry_after_ms,
-                   .contention = encoded->contention,
                    .is_version_2 = 1};
   if (reply.status == ReplyStatus::kOk) {
     reply.commit_index = LogIndex{encoded->result & ~kCommitIndexFlag};

@@ -33,6 +33,10 @@ class AdminConnection:
             for replica in replicas or [cluster.get_leader(), *cluster.list_nodes("config")]])
         self.connection = next(self.connections)
 
+    def set_expected_id(self, expected_id: int) -> None:
+        """After a rebuild, the API refuses a change of a volume or tenant without it."""
+        self.headers["Catena-Expected-Id"] = str(expected_id)
+
     def send_request(self, method: str, path: str, body: Any = None) -> Any:
         """Return the reply, or None after a failure, which also selects another replica."""
         try:

@@ -13,6 +13,7 @@ from typing import Any, Callable
 
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from guest_process import GuestProcess
+from nvme_host import NvmeHost
 from operator_client import wait_until
 from record import BLOCK_BYTES, BLOCK_SECTORS, SECTOR_BYTES, SUCCESS, get_time
 from recorder import VolumeClients
@@ -41,11 +42,11 @@ def format_uri(run: AuditRun, gateway: str, volume: Any, generator: random.Rando
 class RecordedGuest:
     """A process that reads, and after `start_writing` also writes, even when it is outdated."""
 
-    def __init__(self, clients: VolumeClients, gateway: str, uri: str, seed: float,
-                 connection: int) -> None:
+    def __init__(self, clients: VolumeClients, gateway: str, process: GuestProcess | NvmeHost,
+                 seed: float, connection: int) -> None:
         self.clients = clients
         self.gateway = gateway
-        self.process = GuestProcess(uri)
+        self.process = process
         self.random = random.Random(seed)
         self.connection = connection
         self.counters = itertools.count(1)
@@ -54,7 +55,7 @@ class RecordedGuest:
         self.request_lock = threading.Lock()
         self.stop_event = threading.Event()
         self.thread = threading.Thread(target=self.send_requests, daemon=True)
-        self.process.read_bytes(0, SECTOR_BYTES)  # QEMU's geometry probe.
+        self.process.read_bytes(0, SECTOR_BYTES)  # QEMU's geometry probe, or the kernel's scan.
 
     def start_reading(self) -> None:
         self.thread.start()
@@ -116,9 +117,11 @@ class ContestedVolume:
     def choose_uri(self, gateway: str) -> str:
         return format_uri(self.run, gateway, self.volume, self.random)
 
-    def start_guest(self, gateway: str, connection: int | None = None) -> RecordedGuest:
+    def start_guest(self, gateway: str, connection: int | None = None,
+                    host: NvmeHost | None = None) -> RecordedGuest:
         self.guests.append(RecordedGuest(
-            self.clients, gateway, self.choose_uri(gateway), self.random.random(),
+            self.clients, gateway, host or GuestProcess(self.choose_uri(gateway)),
+            self.random.random(),
             next(self.clients.connection_indexes) if connection is None else connection))
         time.sleep(self.random.uniform(0, 0.5))
         return self.guests[-1]
@@ -196,10 +199,11 @@ class ContestedVolume:
         try:
             self.boot_guest(self.writer)
             while not stop_event.wait(self.random.uniform(0, 2)):
+                self.run.wait_until_commands_are_allowed()
                 self.random.choice(self.list_steps())()
         finally:
-            for guest in self.guests:
-                guest.stop(is_killed=True)
+            for guest in list(self.guests):
+                self.stop_guest(guest, is_killed=True)
 
 
 class TlsContestedVolume(ContestedVolume):
@@ -240,10 +244,13 @@ def contest_volumes(run: AuditRun, inject_faults: Callable[[], None],
             task.result()
 
 
-def migrate_guests_during_faults(run: AuditRun) -> None:
+def inject_faults_and_wipe(run: AuditRun) -> None:
     """Overlap transient faults with the loss of one disk, whose copy must get the owner."""
-    contest_volumes(run, lambda: overlap_faults(
-        run, lambda: restart_on_disk(run, run.choose_nodes(1, "storage"), wipe_nodes)))
+    overlap_faults(run, lambda: restart_on_disk(run, run.choose_nodes(1, "storage"), wipe_nodes))
+
+
+def migrate_guests_during_faults(run: AuditRun) -> None:
+    contest_volumes(run, lambda: inject_faults_and_wipe(run))
 
 
 def fail_gateways(run: AuditRun) -> None:
@@ -262,13 +269,14 @@ def migrate_tls_guests(run: AuditRun) -> None:
     contest_volumes(run, lambda: fail_gateways(run), TlsContestedVolume)
 
 
-def migrate_guests_during_rebuild(run: AuditRun) -> None:
+def rebuild_store(run: AuditRun) -> None:
     """The rebuilt store has forgotten earlier attachments, and later ones must still fence."""
-    def rebuild_store() -> None:
-        lose_config_store(run)
-        time.sleep(10)
+    lose_config_store(run)
+    time.sleep(10)
 
-    contest_volumes(run, rebuild_store)
+
+def migrate_guests_during_rebuild(run: AuditRun) -> None:
+    contest_volumes(run, lambda: rebuild_store(run))
 
 
 def create_reused_volume(run: AuditRun, gateway: str,

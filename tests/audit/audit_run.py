@@ -1,17 +1,19 @@
 """The state that the faults of one local run share, and its event log."""
 
 import argparse
+import concurrent.futures
 import contextlib
 import json
 import random
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator, Sequence
 
 from local_cluster import LocalCluster
-from operator_client import wait_until
+from operator_client import OperatorClient, wait_until
 from record import Event, append_line, get_time
 from recorder import VolumeClients
 
@@ -33,6 +35,8 @@ class AuditRun:
         self.writer_gateway, self.reader_gateway = cluster.list_nodes("gateway")
         # The clients of the recorded volumes that are idle outside their own scenarios.
         self.idle_clients: dict[str, VolumeClients] = {}
+        # Held while the run waits for healing, which a stream of commands would postpone forever.
+        self.heal_lock = threading.Lock()
 
     @contextlib.contextmanager
     def record_event(self, name: str, **details: Any) -> Iterator[dict[str, Any]]:
@@ -47,6 +51,52 @@ class AuditRun:
     def record_failure(self, message: str) -> None:
         with self.record_event("failure", message=message):
             pass
+
+    def repeat_command(self, *arguments: Any, repetition_error: str | None = None,
+                       operator: OperatorClient | None = None) -> str:
+        """Repeat a command until it succeeds. One that has failed may have taken effect."""
+        results: list[subprocess.CompletedProcess[str]] = []
+
+        def try_command() -> bool:
+            results.append(result := (operator or self.cluster).run_once(*arguments))
+            return not result.returncode or bool(len(results) > 1 and repetition_error
+                                                 and repetition_error in result.stderr)
+
+        with self.record_event("command", arguments=list(map(str, arguments))) as details:
+            try:
+                wait_until(try_command, HEAL_TIMEOUT_SECONDS, f"success of {arguments}")
+            finally:
+                details["errors"] = sorted({result.stderr for result in results
+                                            if result.returncode})
+        if repetition_error and repetition_error in results[0].stderr:
+            self.record_failure(f"{arguments} failed on its own effect: {results[0].stderr}")
+        return results[-1].stdout
+
+    def create_tenant(self, name: str) -> int:
+        """Create the tenant unless it exists, and return its id."""
+        def find_ids() -> list[int]:
+            return [tenant["id"] for tenant in json.loads(
+                self.repeat_command("tenant", "list", "--json")) if tenant["name"] == name]
+
+        if not find_ids():
+            self.repeat_command("tenant", "create", name, repetition_error="already exists")
+        return find_ids()[0]
+
+    def run_beside_scenarios(self, workloads: Sequence[Callable[[threading.Event], None]],
+                             scenarios: Sequence[Callable[["AuditRun"], None]]) -> None:
+        """Run each workload in a thread. Its event is set after the last scenario."""
+        stop_event = threading.Event()
+        with concurrent.futures.ThreadPoolExecutor(len(workloads)) as executor:
+            futures = [executor.submit(workload, stop_event) for workload in workloads]
+            try:
+                for scenario in scenarios:
+                    self.sleep_randomly(1, 3)
+                    scenario(self)
+                self.sleep_randomly(2, 4)
+            finally:
+                stop_event.set()
+            for future in futures:
+                future.result()
 
     def verify_drained_servers(self, expected_servers: list[str]) -> None:
         if (servers := self.cluster.list_drained_servers()) != expected_servers:
@@ -88,8 +138,12 @@ class AuditRun:
             self.record_failure(f"{crashed_nodes} exited without a signal")
             self.cluster.run_dev("start", *crashed_nodes)
 
+    def wait_until_commands_are_allowed(self) -> None:
+        with self.heal_lock:
+            pass
+
     def wait_for_healing(self) -> None:
-        with self.record_event("heal") as details:
+        with self.heal_lock, self.record_event("heal") as details:
             details["healed_time"] = get_time()
 
             def is_stable() -> bool:

@@ -13,6 +13,7 @@ from typing import Any, Iterator, NamedTuple
 
 import cluster_checks
 import config_checks
+import token_checks
 from history_checks import VolumeResult, check_volume, find_hidden_stalls
 from record import Event, Operation, read_events, read_lines, read_operations
 
@@ -150,6 +151,16 @@ def judge_config_service(directory: Path, statuses: list[Any], events: list[Even
                   f"{len(creations)} changes, {len(tenant_lists)} lists")
 
 
+def judge_tokens(directory: Path, events: list[Event]) -> Verdict:
+    tokens, requests = ([entry for path in directory.glob(name) for entry in read_lines(path)]
+                        for name in ("tokens.jsonl", "token_requests.jsonl"))
+    statuses = collections.Counter(request["status"] for request in requests)
+    return Verdict("a token has exactly its rights, from its creation to its revocation",
+                   list(token_checks.find_violations(tokens, requests, events)),
+                   f"{len(tokens)} tokens, statuses {dict(sorted(statuses.items()))}",
+                   is_applicable=bool(requests))
+
+
 def judge_samples(directory: Path, events: list[Event], final: Any,
                   long_requests: list[Operation]) -> Iterator[Verdict]:
     metrics = list(read_lines(directory / "metrics.jsonl"))
@@ -193,6 +204,7 @@ def judge_record(directory: Path) -> Iterator[Verdict]:
     final = json.loads((directory / "final.json").read_text())
     yield from judge_samples(directory, events, final, [
         request for result in results.values() for request in result.long_requests])
+    yield judge_tokens(directory, events)
     stores = [store for path in directory.glob("fsck*.json")
               for store in json.loads(path.read_text() or "[]")]
     yield Verdict("1, 5: every volume has three equal copies",

@@ -1,9 +1,10 @@
-"""Outages of 30% of the servers. An exclusion needs `--idle-volumes 2400 --capacity 512M`."""
+"""Outages of many servers. An exclusion needs `--idle-volumes 2400 --capacity 512M`."""
 
 import contextlib
 import math
 
 from audit_run import AuditRun
+from scenarios import overlap_faults
 from transient_faults import (TRANSIENT_FAULTS, choose_victims, partition_nodes, pause_nodes,
                               stop_nodes)
 
@@ -27,3 +28,13 @@ def cut_off_servers(run: AuditRun) -> None:
                 second_fault.enter_context(inject_fault(run, node_ids))
             run.sleep_randomly(0, run.random.choice([1, 5]))
         run.sleep_randomly(0, 3)
+
+
+def skip_missing_server(run: AuditRun) -> None:
+    """Restart the zone without one server, resume its volumes, and return it among other faults."""
+    server = run.choose_chain()[0]
+    with stop_nodes(run, list(run.cluster.nodes)):
+        run.cluster.start_nodes(set(run.cluster.nodes) - {server})
+        run.repeat_command("server", "skip", server)
+        run.wait_for_clients()
+        overlap_faults(run, lambda: run.cluster.start_nodes([server]))

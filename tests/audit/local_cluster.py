@@ -56,6 +56,9 @@ class LocalCluster(OperatorClient):
         self.nodes: dict[str, Any] = {}
         # The nodes that the audit has stopped. Any other node without a process has crashed.
         self.stopped_nodes: set[str] = set()
+        # The nodes that a rolling upgrade has not reached, and the release that they run.
+        self.old_nodes: set[str] = set()
+        self.old_release = OperatorClient(binary.resolve(), self.cluster_file)
 
     def run_dev(self, command: str, *arguments: Any) -> str:
         return self.run_command("dev", command, "--dir", self.directory, *arguments)
@@ -98,9 +101,12 @@ class LocalCluster(OperatorClient):
                    f"{node_ids} to exit on signal {signal_number}")
 
     def start_nodes(self, node_ids: Iterable[str]) -> None:
-        if stopped_nodes := sorted(self.stopped_nodes.intersection(node_ids)):
-            self.stopped_nodes.difference_update(stopped_nodes)
-            self.run_dev("start", *stopped_nodes)
+        stopped_nodes = self.stopped_nodes.intersection(node_ids)
+        self.stopped_nodes -= stopped_nodes
+        for release, nodes in [(self.old_release, stopped_nodes & self.old_nodes),
+                               (self, stopped_nodes - self.old_nodes)]:
+            if nodes:
+                release.run_command("dev", "start", "--dir", self.directory, *sorted(nodes))
 
     def save_snapshot(self, node_id: str) -> None:
         copy_directory(self.get_data_directory(node_id), self.get_snapshot_directory(node_id))

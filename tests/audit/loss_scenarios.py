@@ -182,10 +182,13 @@ def salvage_volume(run: AuditRun) -> None:
     with create_scratch_volume(run, "salvaged") as volume:
         former_member, *members = volume.get_chain()
         saved_blocks = dict(volume.blocks)
+        # On a slow machine the hold-down would end, and a new copy would keep the writes.
+        run.cluster.run_command("recovery", "pause")
         # The recorded volumes must miss no write on the stopped server.
         with run.pause_clients(), stop_nodes(run, [former_member]):
             volume.write_blocks(range(BLOCK_COUNT // 2))
             restart_on_disk(run, members, wipe_nodes)
+        run.cluster.run_command("recovery", "resume")
         volume.blocks = saved_blocks
         volume.restart_guest()
         wait_until(lambda: not run.cluster.run_once("volume", "salvage", volume.name,

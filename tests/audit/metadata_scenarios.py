@@ -22,14 +22,13 @@ FAULT_COUNT = 5
 FILLER_COUNT = 8
 
 
-def create_credentials(connection: AdminConnection, identities: list[str],
+def create_credentials(run: AuditRun, identities: list[str],
                        stop_event: threading.Event) -> None:
     """Append each acknowledged credential to `identities`. Their names do not compress."""
+    connection = AdminConnection(run.cluster)
     for index in range(MAXIMUM_TENANT_COUNT):
         tenant = f"{TENANT_PREFIX}{index}"
-        while not connection.send_request("PUT", f"/v1/tenants/{tenant}", {"quota_bytes": 0}):
-            if stop_event.is_set():
-                return
+        connection.set_expected_id(run.create_tenant(tenant))
         for _ in range(CREDENTIALS_PER_TENANT):
             if stop_event.is_set():
                 return
@@ -55,8 +54,7 @@ def fail_config_during_checkpoints(run: AuditRun) -> None:
     identities: list[str] = []
     stop_event = threading.Event()
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        client = executor.submit(create_credentials, AdminConnection(cluster), identities,
-                                 stop_event)
+        client = executor.submit(create_credentials, run, identities, stop_event)
         try:
             for _ in range(FAULT_COUNT):
                 leader = cluster.get_leader()

@@ -6,6 +6,8 @@ import time
 from pathlib import Path
 from typing import Any, Callable
 
+from planted_answers import REPLACEMENTS
+
 COMMAND_TIMEOUT_SECONDS = 300
 # A read-only command exits with this status if no leader has confirmed its output.
 STALE_EXIT_STATUS = 3
@@ -26,12 +28,19 @@ def wait_until(predicate: Callable[[], object], timeout_seconds: float, descript
 
 
 class OperatorClient:
+    # A key of `planted_answers.REPLACEMENTS`.
+    planted_command: str | None = None
+
     def __init__(self, binary: Path, cluster_file: Path) -> None:
         self.binary = binary
         self.cluster_file = cluster_file
 
     def run_once(self, *arguments: Any) -> "subprocess.CompletedProcess[str]":
         command = [str(self.binary), "--cluster", str(self.cluster_file), *map(str, arguments)]
+        if " ".join(arguments[:2]) == self.planted_command:
+            for replacement in REPLACEMENTS[self.planted_command](*arguments[2:]):
+                self.run_command(*replacement)
+            return subprocess.CompletedProcess(command, 0, "", "")
         return subprocess.run(command, text=True, capture_output=True,
                               timeout=COMMAND_TIMEOUT_SECONDS)
 

@@ -78,7 +78,7 @@ def pace_rejoins(run: AuditRun) -> None:
     cluster.run_command("recovery", "set", "recovery.chain_changes_per_minute", 10)
     victims = run.choose_nodes(3, "storage")
     with contextlib.ExitStack() as throttling:
-        # Rejoins are paced only while writes are slower than before the recovery.
+        # The deadline must also hold while the guests' writes are slower than before the fault.
         with stop_nodes(run, victims):
             time.sleep(2)
             for server in sorted(set(cluster.list_nodes("storage")).difference(victims)):

@@ -5,6 +5,7 @@ events.jsonl        one Event per line
 statuses.jsonl      `catena status` replies with their start and end times
 tenant_*.jsonl      the same for `catena tenant create` and `catena tenant list`
 counter_*.jsonl     writes and reads of a number in the config store, at every replica, if any
+token*.jsonl        the lifetimes of tenants' tokens, and their API requests, if any
 metrics.jsonl       counters of the storage servers with their start and end times
 final.json          the cluster after the load: status, volumes and servers
 fsck*.json          output of `catena fsck --json`, in any number of files

@@ -23,6 +23,7 @@ from typing import Any, Callable, Coroutine
 import nbd
 
 from nbd_connection import NbdConnection, connect_uri
+from nvme_connection import NvmeConnection
 from record import BLOCK_SECTORS, DISCONNECTED, SECTOR_BYTES, SUCCESS, Operation, get_time
 from sector_codec import SectorCodec
 
@@ -34,6 +35,7 @@ QUEUE_DEPTH = 16
 CONNECTION_LIFETIME_SECONDS = (5, 60)
 RECONNECT_DELAY_SECONDS = 0.2
 
+Connection = NbdConnection | NvmeConnection
 Request = Coroutine[Any, Any, None]
 
 
@@ -42,7 +44,7 @@ class VolumeClients:
 
     def __init__(self, name: str, has_trims: bool, uris: list[str], client_rate: float, seed: int,
                  record_directory: Path) -> None:
-        self.uris = [uri.replace("{volume}", name) for uri in uris]
+        self.select_volume(name, uris)
         self.has_trims = has_trims
         self.client_rate = client_rate
         self.random = random.Random(f"{seed} {name}")
@@ -58,26 +60,32 @@ class VolumeClients:
         self.recent_writes: collections.deque[range] = collections.deque(maxlen=32)
         # The current writer connection never has two pending writes to one sector.
         self.busy_sectors: set[int] = set()
+
+    def select_volume(self, name: str, uris: list[str]) -> None:
+        self.uris = self.writer_uris = [uri.replace("{volume}", name) for uri in uris]
         self.success_times = dict.fromkeys(["writer", *self.uris], 0.0)
 
     def record_operation(self, *fields: Any) -> None:
         with self.file_lock:
             self.file.write(json.dumps(Operation(*fields), separators=(",", ":")) + "\n")
 
-    async def connect_gateway(self, uri: str) -> NbdConnection:
+    async def try_connect(self, uri: str, index: int) -> Connection | None:
+        try:
+            return NbdConnection(await asyncio.to_thread(connect_uri, uri), index)
+        except nbd.Error:
+            return None
+
+    async def connect_gateway(self, uri: str) -> Connection:
         while True:
             index, start_time = next(self.connection_indexes), get_time()
-            try:
-                handle = await asyncio.to_thread(connect_uri, uri)
-            except nbd.Error:
-                handle = None
-            outcome = SUCCESS if handle else DISCONNECTED
+            connection = await self.try_connect(uri, index)
+            outcome = SUCCESS if connection else DISCONNECTED
             self.record_operation("connect", index, 0, 0, [], start_time, get_time(), outcome)
-            if handle:
-                return NbdConnection(handle, index)
+            if connection:
+                return connection
             await asyncio.sleep(RECONNECT_DELAY_SECONDS)
 
-    async def write_range(self, connection: NbdConnection, command: str, sectors: range) -> None:
+    async def write_range(self, connection: Connection, command: str, sectors: range) -> None:
         busy_sectors = self.busy_sectors
         if not connection.is_open or not busy_sectors.isdisjoint(sectors):
             return
@@ -97,7 +105,7 @@ class VolumeClients:
         if outcome == SUCCESS:
             self.success_times["writer"] = start_time
 
-    async def read_range(self, connection: NbdConnection, uri: str, sectors: range) -> None:
+    async def read_range(self, connection: Connection, uri: str, sectors: range) -> None:
         # libnbd 1.14 leaks the memory of every nbd.Buffer that a request uses.
         buffer = bytearray(len(sectors) * SECTOR_BYTES)
         start_time = get_time()
@@ -110,13 +118,13 @@ class VolumeClients:
         self.record_operation("read", connection.index, sectors.start, len(sectors), versions,
                               start_time, end_time, outcome)
 
-    def choose_range(self, connection: NbdConnection, count: int, alignment: int) -> range:
+    def choose_range(self, connection: Connection, count: int, alignment: int) -> range:
         is_hot = count < HOT_SECTORS and self.random.random() < 0.3
         limit = HOT_SECTORS if is_hot else connection.sector_count
         first = self.random.randrange(0, limit - count + 1, alignment)
         return range(first, first + count)
 
-    def create_write(self, connection: NbdConnection) -> Request:
+    def create_write(self, connection: Connection) -> Request:
         draw = self.random.random()
         if draw < 0.1 and self.has_trims:
             count = BLOCK_SECTORS * self.random.randint(1, 3)
@@ -133,7 +141,7 @@ class VolumeClients:
             sectors = self.choose_range(connection, count, 1)
         return self.write_range(connection, "write", sectors)
 
-    def create_read(self, connection: NbdConnection, uri: str) -> Request:
+    def create_read(self, connection: Connection, uri: str) -> Request:
         draw = self.random.random()
         if draw < 0.5 and self.recent_writes:
             sectors = self.random.choice([self.recent_writes[-1],
@@ -145,7 +153,7 @@ class VolumeClients:
             self.sweep_sector = sectors.stop % connection.sector_count
         return self.read_range(connection, uri, sectors)
 
-    async def send_requests(self, tasks: asyncio.TaskGroup, connection: NbdConnection,
+    async def send_requests(self, tasks: asyncio.TaskGroup, connection: Connection,
                             create_request: Callable[[], Request],
                             is_current: Callable[[], bool]) -> None:
         """Send bursts at random times, until the connection's lifetime or `is_current` ends."""
@@ -163,14 +171,14 @@ class VolumeClients:
             await asyncio.sleep(self.random.expovariate(self.client_rate / 2))
         tasks.create_task(self.close_when_idle(connection))
 
-    async def close_when_idle(self, connection: NbdConnection) -> None:
+    async def close_when_idle(self, connection: Connection) -> None:
         await asyncio.gather(*connection.pending_replies)
         connection.close()
 
     async def run_writer(self, tasks: asyncio.TaskGroup) -> None:
         while not self.is_stopping:
             gateway = self.writer_gateway
-            connection = await self.connect_gateway(self.uris[gateway])
+            connection = await self.connect_gateway(self.writer_uris[gateway])
             self.busy_sectors = set()
             await self.send_requests(tasks, connection, lambda: self.create_write(connection),
                                      lambda: gateway == self.writer_gateway)
@@ -182,22 +190,25 @@ class VolumeClients:
                                      lambda: True)
 
     async def access_volume(self, uri: str,
-                            create_request: Callable[[NbdConnection, range], Request]) -> None:
+                            create_request: Callable[[Connection, range], Request]) -> None:
         connection = await self.connect_gateway(uri)
         for first in range(0, connection.sector_count, LARGE_SECTORS):
             await create_request(connection, range(first, connection.sector_count)[:LARGE_SECTORS])
         connection.close()
 
-    async def fill_volume(self) -> None:
-        await self.access_volume(self.uris[0], lambda connection, sectors: self.write_range(
-            connection, "write", sectors))
+    async def fill_volume(self, command: str = "write") -> None:
+        await self.access_volume(self.writer_uris[0], lambda connection, sectors: self.write_range(
+            connection, command, sectors))
 
-    async def run_clients(self) -> None:
-        await self.fill_volume()
+    async def run_load(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.run_writer(tasks))
             for uri in self.uris:
                 tasks.create_task(self.run_reader(tasks, uri))
+
+    async def run_clients(self) -> None:
+        await self.fill_volume()
+        await self.run_load()
         await self.read_volume()
 
     async def read_volume(self) -> None:

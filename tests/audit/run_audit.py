@@ -13,21 +13,28 @@ from typing import Any, Iterator
 
 import attachment_scenarios
 import checker
+import clone_scenarios
+import command_scenarios
 import exclusion_scenarios
 import loss_scenarios
 import metadata_scenarios
 import move_scenarios
+import name_scenarios
+import nvme_scenarios
 import pacing_scenarios
 import scenarios
 import snapshot_scenarios
 import space_scenarios
 import staleness_scenarios
 import tenant_scenarios
+import token_scenarios
+import upgrade_scenarios
 import volume_scenarios
 import write_scenarios
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from local_cluster import LocalCluster, enter_namespaces
-from operator_client import AuditError
+from operator_client import AuditError, OperatorClient
+from planted_answers import REPLACEMENTS
 
 # Each scenario with its number of runs per round.
 SCENARIO_WEIGHTS = {
@@ -62,6 +69,7 @@ SCENARIO_WEIGHTS = {
     move_scenarios.lose_config_store_during_moves: 1,
     write_scenarios.fail_members_after_write: 2,
     space_scenarios.lose_servers_without_space: 1,
+    space_scenarios.lose_servers_full_of_snapshots: 1,
     space_scenarios.fail_full_servers: 1,
     space_scenarios.measure_recovery_traffic: 1,
     staleness_scenarios.depose_leaders_under_reads: 1,
@@ -90,10 +98,28 @@ SCENARIO_WEIGHTS = {
     tenant_scenarios.interrupt_imports: 1,
     snapshot_scenarios.use_snapshots_during_faults: 2,
     snapshot_scenarios.use_snapshots_during_replacements: 1,
+    snapshot_scenarios.use_snapshots_during_gateway_faults: 1,
+    snapshot_scenarios.use_snapshots_during_leader_crashes: 1,
+    snapshot_scenarios.use_snapshots_during_disk_losses: 1,
+    snapshot_scenarios.use_snapshots_during_rebuild: 1,
+    clone_scenarios.use_clones_during_faults: 2,
+    clone_scenarios.use_clones_during_disk_losses: 1,
+    command_scenarios.run_commands_during_leader_crashes: 1,
+    name_scenarios.rename_volumes_during_faults: 1,
+    nvme_scenarios.use_nvme_during_faults: 1,
+    nvme_scenarios.move_nvme_hosts_during_faults: 1,
+    nvme_scenarios.move_nvme_hosts_during_gateway_faults: 1,
+    nvme_scenarios.move_nvme_hosts_during_rebuild: 1,
+    token_scenarios.use_tokens_during_faults: 1,
+    token_scenarios.use_tokens_during_rebuild: 1,
     snapshot_scenarios.use_snapshots_during_exclusion: 0,
+    exclusion_scenarios.skip_missing_server: 1,
     exclusion_scenarios.cut_off_servers: 0,
     scenarios.measure_untouched_latency: 0,
     scenarios.roll_back_cluster: 0,
+    snapshot_scenarios.use_snapshots_during_cluster_rollback: 0,
+    nvme_scenarios.use_nvme_during_cluster_rollback: 0,
+    token_scenarios.use_tokens_during_cluster_rollback: 0,
 }
 SCENARIOS = {scenario.__name__: scenario for scenario in SCENARIO_WEIGHTS}
 # Budgets that bind at this size, and hold-downs that some faults outlast.
@@ -155,7 +181,7 @@ def record_run(options: argparse.Namespace, record_directory: Path) -> None:
     try:
         run.wait_for_healing()
         if options.upgrade_from:
-            tenant_scenarios.upgrade_cluster(run, options.binary)
+            upgrade_scenarios.UPGRADES[options.upgrade](run, options.binary)
             run.wait_for_healing()
         for scenario in generate_scenarios(options):
             with run.record_event("scenario", function=scenario.__name__):
@@ -186,6 +212,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="repeatable")
     parser.add_argument("--upgrade-from", type=lambda path: Path(path).resolve(), metavar="BINARY",
                         help="start with this earlier release, and upgrade under load")
+    parser.add_argument("--upgrade", choices=upgrade_scenarios.UPGRADES, default="rolling",
+                        help="node by node during faults, or all nodes after a crash")
+    parser.add_argument("--plant", choices=REPLACEMENTS,
+                        help="this command reports success without its effect; the run must fail")
     parser.add_argument("--seconds", type=float, help="repeat the scenarios in random order")
     parser.add_argument("--seed", type=int, default=1, help="of the faults and requests")
     parser.add_argument("--servers", type=int, default=8,
@@ -206,6 +236,7 @@ def parse_options() -> argparse.Namespace:
 def main() -> int:
     options = parse_options()
     enter_namespaces()
+    OperatorClient.planted_command = options.plant
     options.directory.mkdir(parents=True)
     record_directory = options.directory / "record"
     record_directory.mkdir()

@@ -351,6 +351,17 @@ def fail_config_hosts(run: AuditRun) -> None:
     fail_config_nodes(run, delay_flushes, run.choose_nodes(run.random.randint(1, 3), "etcd"), 8)
 
 
+def kill_leaders(run: AuditRun) -> None:
+    """Interrupt commands, which a paused server keeps in progress."""
+    for _ in range(6):
+        run.sleep_randomly(1, 2)
+        leader, pids = run.cluster.get_leader(), run.cluster.get_pids()
+        with inject_immediately(run, pause_nodes, run.choose_nodes(2, "storage"), pids):
+            run.sleep_randomly(0, 1)
+            with inject_immediately(run, stop_nodes, [leader], pids):
+                pass
+
+
 def reset_leader_connections(run: AuditRun) -> None:
     """Make every server look unreachable to the leader at times, while all chains work."""
     fail_config_nodes(run, reset_connections, [run.cluster.get_leader()], 8)

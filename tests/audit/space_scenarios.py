@@ -68,7 +68,14 @@ def has_space(run: AuditRun, volume: Any) -> bool:
                for server in run.cluster.get_json("server", "list") if server["id"] in members)
 
 
-def lose_servers_without_space(run: AuditRun) -> None:
+def move_data_to_snapshot(run: AuditRun, volume: Any) -> None:
+    run.cluster.run_command("snapshot", "create", f"{volume['name']}@full")
+    handle = connect_uri(run.cluster.list_uris()[0].replace("{volume}", volume["name"]))
+    handle.trim(volume["size_bytes"], 0)
+    handle.shutdown()
+
+
+def lose_servers_without_space(run: AuditRun, has_snapshots: bool = False) -> None:
     """Heal a nearly full zone, then lose more data than fits, so that recovery must stop."""
     def is_blocked() -> bool:
         status = run.cluster.get_json("status")
@@ -81,6 +88,8 @@ def lose_servers_without_space(run: AuditRun) -> None:
         while has_space(run, volume := create_filler(1 / 16)):
             if not fill_volume(run, volume):
                 run.record_failure(f"ENOSPC on {volume} below {USED_LIMIT:.0%} of the capacity")
+            if has_snapshots:
+                move_data_to_snapshot(run, volume)
             # Two heartbeats, so that the next placement and `used_bytes` include this volume.
             time.sleep(0.5)
         run.wait_for_healing()
@@ -92,11 +101,16 @@ def lose_servers_without_space(run: AuditRun) -> None:
             time.sleep(3)
 
 
+def lose_servers_full_of_snapshots(run: AuditRun) -> None:
+    lose_servers_without_space(run, has_snapshots=True)
+
+
 def fail_full_servers(run: AuditRun) -> None:
     """Let tenants fill servers completely, and then fail a server."""
     with run.record_event("full servers", nodes=[], permitted_error="ENOSPC"):
         with create_fillers(run) as create_filler:
-            volumes = [create_filler(1) for _ in range(3)]
+            # A volume of exactly the capacity fits once its neighbors have moved.
+            volumes = [create_filler(33 / 32) for _ in range(3)]
             for volume in volumes:
                 if fill_volume(run, volume):
                     run.record_failure(f"{volume} exceeds the free space and got no ENOSPC")

@@ -37,14 +37,17 @@ class Counter(NamedTuple):
     create_body: Callable[[int], Any]
     read_path: str
     parse_value: Callable[[Any], int]
+    get_expected_id: Callable[[AuditRun], int] | None = None
 
 
 TENANT_QUOTA = Counter(
     "PUT", "/v1/tenants/counter", lambda value: {"quota_bytes": value}, "/v1/tenants",
     lambda reply: sum(tenant["quota_bytes"] for tenant in reply["tenants"]
-                      if tenant["name"] == "counter"))
+                      if tenant["name"] == "counter"),
+    lambda run: run.create_tenant("counter"))
 VOLUME_LIMIT = Counter("PATCH", "/v1/volumes/v0", lambda value: {"iops_limit": value},
-                       "/v1/volumes/v0", lambda reply: int(reply["iops_limit"]))
+                       "/v1/volumes/v0", lambda reply: int(reply["iops_limit"]),
+                       lambda run: int(run.cluster.get_json("volume", "show", "v0")["id"]))
 SETTING_VALUE = Counter(
     "PUT", "/v1/settings/recovery.max_chain_changes", lambda value: {"value": str(value)},
     "/v1/settings", lambda reply: int(reply["settings"]["recovery.max_chain_changes"]))
@@ -61,8 +64,15 @@ def write_counter(run: AuditRun, counter: Counter, connection: AdminConnection) 
     return reply is not None
 
 
+def connect_writer(run: AuditRun, counter: Counter, replicas: list[str] | None) -> AdminConnection:
+    connection = AdminConnection(run.cluster, replicas)
+    if counter.get_expected_id:
+        connection.set_expected_id(counter.get_expected_id(run))
+    return connection
+
+
 def run_writer(run: AuditRun, counter: Counter, replica: str, stop_event: threading.Event) -> None:
-    connection = AdminConnection(run.cluster, [replica])
+    connection = connect_writer(run, counter, [replica])
     while not stop_event.wait(0.01):
         write_counter(run, counter, connection)
 
@@ -95,7 +105,7 @@ def record_counter(run: AuditRun, counter: Counter = TENANT_QUOTA) -> Iterator[N
     replicas = run.cluster.list_nodes("config")
     stop_event = threading.Event()
     # An earlier loss of the config store may have reset the counter.
-    connection = AdminConnection(run.cluster)
+    connection = connect_writer(run, counter, None)
     wait_until(lambda: write_counter(run, counter, connection), HEAL_TIMEOUT_SECONDS,
                "the first write")
     with concurrent.futures.ThreadPoolExecutor(

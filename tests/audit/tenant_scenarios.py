@@ -1,4 +1,4 @@
-"""Tenants that grow, stop reading or import images beside the recorded volumes, and the upgrade."""
+"""Tenants that grow, stop reading or import images beside the recorded volumes."""
 
 import os
 import re
@@ -12,9 +12,8 @@ import nbd
 
 from audit_run import AuditRun
 from nbd_connection import connect_uri
-from scenarios import save_snapshots
 from space_scenarios import MEBIBYTE, create_fillers, fill_volume
-from transient_faults import TRANSIENT_FAULTS, choose_victims, record_fault
+from transient_faults import TRANSIENT_FAULTS, choose_victims
 
 # A third of the audit's `recovery.server_bandwidth`. Moves must keep up with half of it.
 GROWTH_BYTES_PER_SECOND = 4 * MEBIBYTE
@@ -90,19 +89,3 @@ def interrupt_imports(run: AuditRun) -> None:
         if exported.read_bytes() != image.read_bytes():
             run.record_failure(f"{IMPORTED_NAME} differs from its image")
         cluster.run_command("volume", "delete", IMPORTED_NAME, "--force")
-
-
-def upgrade_cluster(run: AuditRun, binary: Path) -> None:
-    """Kill the previous release while a replica is behind, and continue with `binary`."""
-    cluster = run.cluster
-    # A later scenario may return a server on a disk from before the upgrade.
-    save_snapshots(run, run.choose_nodes(2, "storage"))
-    with record_fault(run, "upgrade", list(cluster.nodes)):
-        cluster.stop_nodes(run.choose_chain()[:1])
-        run.sleep_randomly(1, 3)
-        cluster.stop_nodes(list(cluster.nodes))
-        link = cluster.binary.with_suffix(".new")
-        link.symlink_to(binary)
-        link.replace(cluster.binary)
-        cluster.run_dev("up")
-        cluster.stopped_nodes.clear()

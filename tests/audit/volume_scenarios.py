@@ -78,7 +78,7 @@ def verify_volumes(run: AuditRun, volumes: list[ExpectedVolume]) -> None:
 def change_volume(run: AuditRun, volume: ExpectedVolume, stop_event: threading.Event) -> None:
     """Change one field at a time. Each reply must also hold the earlier changes."""
     connection = AdminConnection(run.cluster)
-    connection.headers["Catena-Expected-Id"] = str(volume.fields["id"])
+    connection.set_expected_id(volume.fields["id"])
     generator = random.Random(f"{volume.name} {volume.fields}")
     write_limit = len(volume.blocks) + MAXIMUM_WRITE_COUNT
     while not stop_event.wait(generator.uniform(0, 0.1)):

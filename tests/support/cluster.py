@@ -194,6 +194,12 @@ class Cluster:
             "fsck", *(node["data_directory"] for node in self.ps("storage")))
         return reports
 
+    def wait_for_log(self, node: str, text: str) -> str:
+        """Returns the log of `node` once it contains `text`. A node writes it asynchronously."""
+        path = self.directory / "logs" / f"{node}.log"
+        wait_until(lambda: text in path.read_text(), f"{node} has logged {text!r}")
+        return path.read_text()
+
     def read_logs(self, line_count: int = 25) -> str:
         """Returns the last `line_count` lines of every node's log."""
         return "\n".join(

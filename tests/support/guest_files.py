@@ -33,6 +33,19 @@ def start_file_writer(machine: GuestConsole, device: str = "/dev/vda") -> None:
     wait_for_writes(machine, 16)
 
 
+def install_system(machine: GuestConsole) -> None:
+    """Copies the guest's programs and its init to the file system at /mnt."""
+    machine.run("cp -a /bin /init /lib* /modules /mnt && mkdir /mnt/dev && sync")
+
+
+def boot_from_disk(machine: GuestConsole) -> None:
+    """Continues as a distribution's initramfs does: /dev/vda becomes the root, and its init runs.
+    Nothing of the initramfs remains."""
+    machine.run("mount -t ext4 /dev/vda /mnt && umount /proc /sys")
+    machine.run("mount --move /dev /mnt/dev && exec switch_root -c /dev/console /mnt /init")
+    assert machine.run("awk '$2 == \"/\" { print $1, $3 }' /proc/mounts") == "/dev/vda ext4"
+
+
 def wait_for_writes(machine: GuestConsole, file_count: int = 4) -> None:
     expected = int(machine.run("cat /tmp/count")) + file_count
     wait_until(lambda: int(machine.run("sleep 0.2; cat /tmp/count")) >= expected,

@@ -1,12 +1,13 @@
 """Writes the archive of a stopped cluster that test_upgrade.py opens. Needs python3-cryptography.
 
-    CATENA_BINARY=OLD_PROGRAM python3 make_upgrade_fixture.py ../fixtures/COMMIT.tar.xz
+    CATENA_BINARY=RELEASED_PROGRAM python3 make_upgrade_fixture.py ../fixtures/COMMIT.tar.xz
 
 The archive holds the cluster's directory, a tenant's TLS files and `manifest.json`. The keys in it
 protect nothing.
 """
 
 import contextlib
+import copy
 import dataclasses
 import datetime
 import json
@@ -43,6 +44,7 @@ def create_tenants(cluster: Cluster, tls_directory: Path) -> None:
     cluster.run("credential", "revoke", "revoked")
     cluster.run("credential", "create", "certified", "--tenant", "beta")
     cluster.run("tenant", "certificate", "certified", "--dir", tls_directory)
+    cluster.run("token", "create", "portal", "--tenant", "alpha", "--dir", tls_directory / "token")
 
 
 def write_mixed_requests(handle: Any, contents: VolumeContents, first_tag: int) -> None:
@@ -70,7 +72,8 @@ def create_volumes(cluster: Cluster) -> dict[str, VolumeContents]:
     with cluster.connect("large") as handle:  # Fills many map pages, and causes checkpoints.
         for index in range(3000):
             volumes["large"].write(handle, GIB + index * 300 * MIB, BLOCK_SIZE, 1)
-    cluster.run("volume", "update", "frozen", "--read-only")
+    cluster.run("volume", "update", "frozen", "--read-only", "--protect", "--label", "kind=image")
+    cluster.run("nvme", "create", "empty", "host-1")
     return volumes
 
 
@@ -113,23 +116,42 @@ def write_history(cluster: Cluster) -> dict[str, Any]:
     with contextlib.ExitStack() as stack:
         handles = {name: stack.enter_context(cluster.connect(name))
                    for name in volumes if name.startswith("busy")}
-        fenced_handle = stack.enter_context(cluster.connect("migrated"))
-        write_mixed_requests(fenced_handle, volumes["migrated"], 100)
+        outdated_handle = stack.enter_context(cluster.connect("migrated"))
+        write_mixed_requests(outdated_handle, volumes["migrated"], 100)
         handles["migrated"] = stack.enter_context(cluster.connect("migrated", "gateway-2"))
+        cluster.run("volume", "handover", "migrated", "gateway-2")
+        snapshots: dict[str, VolumeContents] = {}
+
+        def take_snapshot(name: str) -> None:
+            cluster.run("snapshot", "create", f"busy0@{name}")
+            snapshots[f"busy0@{name}"] = copy.deepcopy(volumes["busy0"])
 
         def write_to_open_volumes(first_tag: int) -> None:
             for name, handle in handles.items():
                 write_mixed_requests(handle, volumes[name], first_tag)
 
+        take_snapshot("deleted")
+        write_to_open_volumes(150)
+        take_snapshot("base")
+        cluster.run("volume", "clone", "busy0@base", "clone")
+        clone = copy.deepcopy(snapshots["busy0@base"])
+        with cluster.connect("clone") as handle:
+            write_mixed_requests(handle, clone, 500)
         cluster.kill("storage-1")
         write_to_open_volumes(200)
+        take_snapshot("degraded")
         cluster.run("recovery", "set", "recovery.zone_bandwidth", "32K")
         cluster.start("storage-1")
         wait_until(lambda: "storage-1" in find_members(cluster, "partial"), "storage-1 rejoins")
         cluster.stop("storage-2")
         write_to_open_volumes(300)
         cluster.run("volume", "delete", volumes.pop("deleted").name)
+        cluster.run("snapshot", "delete", "busy0@deleted")
+        del snapshots["busy0@deleted"]
         manifest = {"volumes": cluster.run_json("volume", "list"),
+                    "derived_contents": {name: dataclasses.asdict(contents) for name, contents
+                                         in {**snapshots, "clone": clone}.items()},
+                    "tokens": cluster.run_json("token", "list"),
                     "tenants": cluster.run_json("tenant", "list")}
         assert "storage-1" in find_members(cluster, "partial")
         assert any("storage-2" in volume["retained"] for volume in manifest["volumes"])

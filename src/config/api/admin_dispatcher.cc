@@ -62,8 +62,8 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
                       : context_.chains.start_write_position_query(request.get_write_position()),
                   std::move(callback));
   } else {
-    const auto start_operation = [&] {
-      Result<AdminOperation> operation = start_change(request);
+    const auto start_operation = [this](const admin::Request& change) {
+      Result<AdminOperation> operation = start_change(change);
       return operation ? std::move(*operation)
                        : make_finished_operation(std::unexpected(operation.error()));
     };

@@ -7,6 +7,7 @@
 #include "base/assign_or_return.h"
 #include "config/api/admin_tenants.h"
 #include "config/api/admin_volumes.h"
+#include "config/chains/lost_snapshots.h"
 #include "config/snapshots/snapshot_catalog.h"
 #include "config/status/admin_reports.h"
 #include "wire/export_name.h"
@@ -322,6 +323,9 @@ AdminOperation start_snapshot_listing(const AdminContext& context,
   return run_job(context, **volume,
                  [&context](const Report& report, admin::Response& response) -> TableJobs::Plan {
                    admin::SnapshotList& list = *response.mutable_snapshot_list();
+                   const auto losses =
+                       list_snapshot_losses(context.catalog.committed, report.volume_id());
+                   list.set_warning(fmt::format("{}", fmt::join(losses, "; ")));
                    for (int index = 0; index < report.table().snapshots_size(); ++index) {
                      if (!report.table().snapshots(index).is_hidden()) {
                        *list.add_snapshots() = describe_snapshot(context.catalog, report, index);

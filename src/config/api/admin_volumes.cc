@@ -21,6 +21,7 @@
 #include "config/snapshots/snapshot_catalog.h"
 #include "config/status/admin_reports.h"
 #include "config/status/size_warning.h"
+#include "wire/rollback.h"
 
 namespace catena::config {
 namespace {
@@ -648,6 +649,11 @@ Result<AdminOperation> confirm_witness(const AdminContext& context,
       member == nullptr ? MemberState::kLost : get_member_state(zone.chains, *volume, *member);
   if (state != MemberState::kInactive &&
       (state != MemberState::kActive || !find_rebuild_blocker(zone.chains, *volume))) {
+    if (member != nullptr && has_unaccepted_loss(volume->record.volume())) {
+      CATENA_RETURN_IF_ERROR(check_loss(false));
+      context.chains.release_preserved_replicas(volume->id);
+      return make_finished_operation(make_empty_response());
+    }
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is not a reachable, restarted member of volume {}", server,
                       quote_text(request.name()));

@@ -86,7 +86,7 @@ constexpr auto kVisibleFields = std::to_array<std::pair<std::string_view, std::s
      "name id tenant size_bytes pending_size_bytes used_bytes epoch lost_ranges health copy_count "
      "read_only iops_limit bandwidth_limit burst_seconds data_loss attached_gateways owner "
      "deletion_protection labels warning io_problem flattening snapshot_count snapshot_bytes"},
-    {"SnapshotList", "snapshots"},
+    {"SnapshotList", "snapshots warning"},
     {"SnapshotInfo", "*"},
     {"RevertSnapshotResponse", "*"},
     {"ByteRange", "*"},

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "config/api/authorization.h"
 #include "config/api/expected_id.h"
+#include "config/api/volume_renaming.h"
 
 namespace catena::config {
 namespace {
@@ -49,12 +50,13 @@ RequestLog::Entry& RequestLog::get_or_add_entry(const std::string& id) {
 }
 
 AdminOperation RequestLog::start_attempt(const admin::Request& request,
-                                         const std::function<AdminOperation()>& start_change) {
-  const Status scope = check_tenant_scope(catalog_, request);
+                                         const ChangeStarter& start_change) {
+  const admin::Request change = redirect_repeated_renaming(catalog_, request);
+  const Status scope = check_tenant_scope(catalog_, change);
   const Result<bool> has_target =
-      scope ? check_expected_id(catalog_, request) : std::unexpected(scope.error());
+      scope ? check_expected_id(catalog_, change) : std::unexpected(scope.error());
   const auto start_operation = [&] {
-    return has_target ? start_change()
+    return has_target ? start_change(change)
                       : make_finished_operation(std::unexpected(has_target.error()));
   };
   if (request.idempotency_key().empty()) {

@@ -14,6 +14,8 @@ namespace catena::config {
 // gets the first result and does not act on what others have changed since.
 class RequestLog {
  public:
+  using ChangeStarter = std::function<AdminOperation(const admin::Request&)>;
+
   // How long a request is remembered after its last attempt, at least.
   static constexpr Duration kRetentionTime = 300s;
 
@@ -21,8 +23,7 @@ class RequestLog {
 
   // Returns the operation that answers `request`. Calls `start_change` only if no earlier attempt
   // has ended or still runs, and the request passes check_expected_id.
-  AdminOperation start_attempt(const admin::Request& request,
-                               const std::function<AdminOperation()>& start_change);
+  AdminOperation start_attempt(const admin::Request& request, const ChangeStarter& start_change);
 
  private:
   struct Entry {

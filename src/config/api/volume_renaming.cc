@@ -38,6 +38,9 @@ Result<bool> try_renaming(const AdminContext& context, VolumeId id,
                           const admin::RenameVolumeRequest& request, TimePoint start_time) {
   const ZoneView& zone = context.zone;
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_renamed_volume(zone, id, request));
+  if (request.name() == request.new_name()) {
+    return true;
+  }
   if (!volume->record.volume().spec().export_table().exports().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume {} has NVMe exports, whose names contain its own; delete them first",
@@ -65,6 +68,15 @@ Result<bool> try_renaming(const AdminContext& context, VolumeId id,
 }
 
 }  // namespace
+
+admin::Request redirect_repeated_renaming(const Catalog& catalog, admin::Request request) {
+  const proto::VolumeRecord* record =
+      request.has_rename_volume() ? catalog.find_volume(request.expected_id()) : nullptr;
+  if (record != nullptr && record->volume().spec().name() == request.rename_volume().new_name()) {
+    request.mutable_rename_volume()->set_name(record->volume().spec().name());
+  }
+  return request;
+}
 
 Result<AdminOperation> start_volume_renaming(const AdminContext& context,
                                              const admin::RenameVolumeRequest& request) {

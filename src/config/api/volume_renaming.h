@@ -5,6 +5,8 @@
 
 namespace catena::config {
 
+// If the expected volume of a renaming already has its new name, the result addresses it by that.
+admin::Request redirect_repeated_renaming(const Catalog& catalog, admin::Request request);
 Result<AdminOperation> start_volume_renaming(const AdminContext& context,
                                              const admin::RenameVolumeRequest& request);
 

@@ -37,12 +37,14 @@ bool Catalog::update_snapshot_summary(VolumeId id, Epoch epoch,
   SnapshotIndex::Summary& known = snapshots_.summaries_[id];
   const auto position = std::pair(epoch, summary.table_index());
   const auto known_position = std::pair(known.epoch, known.message.table_index());
+  // A backfill can hide a snapshot without a record; see chain/snapshot_deletions.h.
+  const bool has_more_hidden = summary.hidden_ids_size() > known.message.hidden_ids_size();
   if (position >= known_position) {
     tenants_[get_volume(id).volume().spec().tenant()].snapshot_bytes +=
         summary.snapshot_bytes() - known.message.snapshot_bytes();
     known = {epoch, summary};
   }
-  return position > known_position;
+  return position > known_position || (position == known_position && has_more_hidden);
 }
 
 std::vector<VolumeId> Catalog::take_cleanup_candidates() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "config/common/admin_operation.h"
 #include "wire/writer_description.h"
@@ -27,19 +28,13 @@ std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const Vo
                                               TimePoint report_time) {
   const GatewayDirectory& directory = chains.gateways;
   std::vector<NodeId> gateways = directory.list_lost_gateways(volume.id, volume.outdating_time);
-  const auto add_gateway = [&](NodeId gateway) {
-    if (!directory.has_reported_since(gateway, volume.reader_time) &&
+  // A gateway may have no record: it serves clients before that is committed, and after a rebuild.
+  for (const NodeId gateway : volume.reader_gateways) {
+    if (directory.is_unreported(gateway, report_time) &&
+        !directory.has_reported_since(gateway, volume.reader_time) &&
         std::ranges::count(gateways, gateway) == 0) {
       gateways.push_back(gateway);
     }
-  };
-  // A gateway serves clients before its record is committed.
-  if (volume.reader_gateway != NodeId::kNone &&
-      directory.is_unreported(volume.reader_gateway, report_time)) {
-    add_gateway(volume.reader_gateway);
-  }
-  if (volume.has_other_reader_gateways) {
-    std::ranges::for_each(directory.list_unreported_gateways(report_time), add_gateway);
   }
   return gateways;
 }
@@ -59,12 +54,14 @@ void apply_session_report(const ChainTable& chains, VolumeState& volume,
     volume.attachment_sequence = status.attachment_sequence();
     volume.outdating_time = chains.get_time();
   }
-  if (volume.reader_gateway != NodeId{status.reader_gateway()} ||
-      volume.has_other_reader_gateways != status.has_other_reader_gateways()) {
-    volume.reader_gateway = NodeId{status.reader_gateway()};
-    volume.has_other_reader_gateways = status.has_other_reader_gateways();
+  const auto reader_gateways =
+      status.reader_gateways() | std::views::transform([](std::uint32_t id) { return NodeId{id}; });
+  if (!std::ranges::equal(volume.reader_gateways, reader_gateways)) {
+    volume.reader_gateways.clear();
+    std::ranges::copy(reader_gateways, std::back_inserter(volume.reader_gateways));
     volume.reader_time = chains.get_time();
   }
+  volume.has_unlisted_readers = status.has_unlisted_readers();
   volume.owner_gateway = NodeId{status.owner().gateway()};
   volume.owner_process_id = status.owner().process_id();
   volume.session_gateways.clear();
@@ -96,6 +93,12 @@ std::vector<NodeId> list_attached_gateways(const ChainTable& chains, const Volum
 }
 
 Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume) {
+  if (volume.has_unlisted_readers && !volume.record.volume().is_deleted()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {} may be attached: since its last writer, it has had clients on "
+                      "more gateways than its servers record; use --force to continue anyway",
+                      quote_text(volume.record.volume().spec().name()));
+  }
   const bool is_known = is_owner_known(chains, volume);
   const TimePoint report_time = chains.get_time() - kMaxGatewayReportAge;
   const std::vector<NodeId> gateways = is_known

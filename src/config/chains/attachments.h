@@ -16,8 +16,8 @@ admin::OwnerInfo describe_owner(const ChainTable& chains, const VolumeState& vol
 // Returns the gateways that have a connection to the volume, expect a client to reconnect, or have
 // its owner. An owner outlasts its gateway's process and its connection to the config service.
 std::vector<NodeId> list_attached_gateways(const ChainTable& chains, const VolumeState& volume);
-// Fails if an unreachable gateway had a client that is not known to be outdated, or may have an
-// owner that only unreachable members know.
+// Fails if an unreachable or unknown gateway had a client that is not known to be outdated, or may
+// have an owner that only unreachable members know.
 Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume);
 
 // Returns the members without any one of which the chain of `volume` cannot work.

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/commit_query.h"
+#include "config/chains/lost_snapshots.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/salvage.h"
@@ -266,10 +267,19 @@ void commit_activation(ChainTable& chains, VolumeState& volume) {
   }
   const std::optional<proto::Rollback> rollback = volume.change->coordinator.get_rollback();
   const std::optional<proto::DataLoss> data_loss = volume.change->data_loss;
+  const proto::LostSnapshots lost_snapshots =
+      rollback ? find_lost_snapshots(chains.catalog, volume.record,
+                                     volume.change->coordinator.get_participants(),
+                                     volume.change->coordinator.get_log().value(),
+                                     data_loss ? data_loss->snapshot_loss().first_lost_index() : 0)
+               : proto::LostSnapshots();
   volume.is_sealed = false;
   finish_change(chains, volume, volume.change->coordinator.make_decision());
   if (rollback) {
     record_rollback(chains, volume, *rollback, data_loss);
+    chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& record) {
+      record_lost_snapshots(record, lost_snapshots);
+    });
   }
   chains.write_volume(volume, VolumeWrite::kForMembers);
 }

@@ -147,6 +147,10 @@ void ChainController::confirm_unverified_replica(VolumeId id, NodeId server) {
   config::confirm_unverified_replica(chains_, chains_.get_volume(id), server);
 }
 
+void ChainController::release_preserved_replicas(VolumeId id) {
+  config::release_preserved_replicas(chains_, chains_.get_volume(id));
+}
+
 Result<AdminOperation> ChainController::start_salvage(const admin::SalvageVolumeRequest& request) {
   return config::start_salvage(chains_, request);
 }

@@ -103,6 +103,7 @@ class ChainController {
   void handle_server_skip(NodeId server);
   // Lets the volume use the replica that find_unverified_replica has returned.
   void confirm_unverified_replica(VolumeId id, NodeId server);
+  void release_preserved_replicas(VolumeId id);
   // See salvage.h and write_position.h. The controller must outlive the operations.
   Result<AdminOperation> start_salvage(const admin::SalvageVolumeRequest& request);
   AdminOperation start_write_position_query(const admin::VolumeName& request);

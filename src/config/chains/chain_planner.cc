@@ -4,6 +4,7 @@
 
 #include "base/arithmetic.h"
 #include "base/probe.h"
+#include "health/report_timing.h"
 #include "wire/grant.h"
 
 namespace catena::config {
@@ -48,6 +49,25 @@ ServerList list_full_members(const VolumeState& volume, const ServerList& server
     }
   }
   return full;
+}
+
+// The leader may hear a server up to kMaxConnectionBackoff before its chain neighbors do. Until
+// then it counts as unreachable in a stalled chain that has a full member outside of the fault.
+void mark_reconnecting_members(const ChainTable& chains, const VolumeState& volume,
+                               ChainSurvey& survey) {
+  ServerList connected;
+  ServerList reconnecting;
+  for (const NodeId id : survey.survivors) {
+    const ServerState& server = chains.get_server(id);
+    const bool is_reconnecting = is_held_down(server) && server.failure_time != kDistantPast &&
+                                 chains.get_time() < server.liveness_time + kMaxConnectionBackoff;
+    (is_reconnecting ? reconnecting : connected).push_back(id);
+  }
+  if (!survey.is_broken && !reconnecting.empty() && !list_full_members(volume, connected).empty()) {
+    count_probe("config.reconnecting_member_stalls");
+    survey.survivors = connected;
+    std::ranges::copy(reconnecting, std::back_inserter(survey.unreachable));
+  }
 }
 
 // Returns whether `server` was removed from `survivors`.
@@ -238,6 +258,7 @@ bool needs_handover(const ChainTable& chains, const VolumeState& volume, ServerL
 
 ChainPlan plan_stalled_chain(const ChainTable& chains, const VolumeState& volume,
                              ChainSurvey survey) {
+  mark_reconnecting_members(chains, volume, survey);
   if (const TimePoint deadline = get_return_deadline(chains, survey);
       chains.get_time() < deadline) {
     count_probe("config.returning_members_awaited");

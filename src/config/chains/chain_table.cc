@@ -157,7 +157,8 @@ void ChainTable::replace_index(VolumeState& volume, ServerList servers,
   for (const NodeId server : servers) {
     if (std::ranges::count(volume.indexed_servers, server) == 0) {
       get_mutable_catalog().add_server(server);
-      get_inventory(server).volumes.insert(volume.id);
+      auto& volumes = get_inventory(server).volumes;
+      volumes.insert(volumes.end(), volume.id);  // A new leader loads them in ascending order.
     }
   }
   volume.indexed_servers = std::move(servers);

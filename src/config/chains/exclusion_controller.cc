@@ -9,6 +9,7 @@
 #include "config/chains/exclusion_notices.h"
 #include "config/chains/volume_controller.h"
 #include "config/chains/volume_prefetch.h"
+#include "health/report_timing.h"
 
 namespace catena::config {
 namespace {
@@ -18,7 +19,7 @@ using Progress = Exclusion::Progress;
 constexpr Duration kStepInterval = 10ms;
 constexpr Duration kReportResendInterval = 500ms;
 // The statuses of the other members arrive within this time, so none has to be requested.
-constexpr Duration kAdoptionDelay = 20ms;
+constexpr Duration kAdoptionDelay = kMaxStatusDelay + 20ms;
 constexpr std::size_t kMaxAdoptionCount = 256;  // Per loop iteration; a few milliseconds.
 constexpr std::size_t kMaxReplicaCount = 4096;  // The same.
 // After one failure timeout, an exclusion stays open for up to this many more while the survivors
@@ -26,6 +27,8 @@ constexpr std::size_t kMaxReplicaCount = 4096;  // The same.
 constexpr int kMaxOpenFactor = 8;
 constexpr double kMaxLeaderChangeRate = 2000;
 constexpr Duration kRateInterval = 100ms;
+// Without a further crash. A participant that crashes ends the exclusion.
+constexpr Duration kCrashQuietInterval = 50ms;
 
 }  // namespace
 
@@ -44,6 +47,7 @@ void ExclusionController::start() {
 void ExclusionController::stop() {
   is_started_ = false;
   timer_.cancel();
+  crash_timer_.cancel();
   outage_.reset();
   closing_time_ = kDistantPast;
   for (const NodeId server : std::exchange(unpublished_servers_, {})) {
@@ -66,7 +70,32 @@ void ExclusionController::handle_outage(std::span<const NodeId> servers, bool is
   }
 }
 
+void ExclusionController::record_crash(NodeId server) {
+  const TimePoint now = chains_.get_time();
+  if (now - std::exchange(crash_time_, now) > chains_.get_failure_timeout()) {
+    crashed_servers_.clear();
+  }
+  if (std::ranges::count(crashed_servers_, server) == 0) {
+    crashed_servers_.push_back(server);
+  }
+  crash_timer_.start(kCrashQuietInterval, [this] { exclude_crashed_servers(); });
+}
+
+// Closed connections give one verdict each, on which the leader has begun to change chains. So the
+// exclusion does not wait for a server that is restarting.
+void ExclusionController::exclude_crashed_servers() {
+  std::erase_if(crashed_servers_, [&](NodeId id) { return is_reachable(chains_.get_server(id)); });
+  if (crashed_servers_.size() > 1 && !outage_ &&
+      std::ranges::none_of(chains_.health.get_servers() | std::views::values, is_unknown)) {
+    count_probe("config.mass_crash");
+    handle_outage(crashed_servers_, false);
+  }
+}
+
 bool ExclusionController::handle_server_change(const ServerState& server) {
+  if (server.is_connection_closed && is_unreachable(server)) {
+    record_crash(server.id);
+  }
   if ((!outage_ && chains_.get_time() >= closing_time_) || is_commandable(server)) {
     return false;
   }

@@ -35,6 +35,8 @@ class ExclusionController {
     TimePoint deadline;
   };
 
+  void record_crash(NodeId server);
+  void exclude_crashed_servers();
   void schedule_step(Duration delay);
   void run_step();
   [[nodiscard]] bool is_zone_ready() const;
@@ -69,6 +71,9 @@ class ExclusionController {
   std::vector<NodeId> unpublished_servers_;  // The volume queue is stopped while there are any.
   int resolved_count_ = 0;  // The first participants, which have no open successor.
   Timer timer_;
+  std::vector<NodeId> crashed_servers_;  // Each within a failure timeout of the one before.
+  TimePoint crash_time_ = kDistantPast;
+  Timer crash_timer_{chains_.get_loop()};
 };
 
 }  // namespace catena::config

@@ -98,7 +98,9 @@ VolumeState* apply_status(ChainTable& chains, const ServerState& server,
       return volume;
     }
     replica = &volume->replicas.emplace_back(ReplicaState{.server = server.id});
-    chains.index_volume(*volume);
+    if (std::ranges::count(volume->indexed_servers, server.id) == 0) {
+      chains.index_volume(*volume);
+    }
   } else if (status.sequence() < replica->sequence) {
     return volume;
   }

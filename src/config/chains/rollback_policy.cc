@@ -123,6 +123,13 @@ void record_rollback(ChainTable& chains, VolumeState& volume, const proto::Rollb
       set_data_loss(record, *data_loss, rollback.epoch());
     }
   });
+  // A server that has returned during the change may have a write that it has discarded.
+  for (const ReplicaState& replica : volume.replicas) {
+    if (replica.prepared_epoch < rollback.epoch() &&
+        is_commandable(chains.get_server(replica.server))) {
+      chains.request_status(replica.server, volume.id);
+    }
+  }
 }
 
 void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId server,
@@ -180,6 +187,13 @@ void confirm_unverified_replica(ChainTable& chains, VolumeState& volume, NodeId 
   });
 }
 
+void release_preserved_replicas(ChainTable& chains, VolumeState& volume) {
+  count_probe("config.preserved_replicas_released");
+  chains.change_volume(volume, VolumeWrite::kPrompt, [](proto::VolumeRecord& record) {
+    record.mutable_volume()->mutable_data_loss()->set_is_accepted(true);
+  });
+}
+
 bool has_undelivered_rollbacks(const ChainTable& chains, const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   if (record.rollbacks().empty() || record.members().empty() || volume.is_sealed) {
@@ -203,7 +217,8 @@ std::string describe_data_loss(const proto::DataLoss& loss) {
   const std::string origin = fmt::format("from {} at {}", NodeId{loss.server()}, time);
   if (loss.cause() != proto::DataLoss::SALVAGE) {
     return fmt::format(
-        "resumed {} ({}); if that disk was an old copy, the later writes are lost", origin,
+        "resumed {} ({}); if that disk was an old copy, the later writes and snapshots are lost",
+        origin,
         loss.cause() == proto::DataLoss::CONFIRM ? "confirmed by the operator"
                                                  : "the other members had lost their disks");
   }

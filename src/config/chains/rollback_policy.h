@@ -30,6 +30,9 @@ NodeId find_unverified_replica(const VolumeState& volume);
 // Lets the volume use that replica.
 void confirm_unverified_replica(ChainTable& chains, VolumeState& volume, NodeId server);
 
+// Accepts the loss that they have revealed, so that they can be emptied or deleted.
+void release_preserved_replicas(ChainTable& chains, VolumeState& volume);
+
 // Returns whether the head may lack a rollback, and would then let a divergent replica join.
 bool has_undelivered_rollbacks(const ChainTable& chains, const VolumeState& volume);
 

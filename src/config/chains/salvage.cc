@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "config/chains/attachments.h"
 #include "config/chains/chain_change.h"
+#include "config/chains/lost_snapshots.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 #include "wire/codec.h"
@@ -68,7 +69,17 @@ std::uint64_t get_max_lost_bytes(std::uint64_t lost_record_count, std::span<cons
   return bytes;
 }
 
-Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoch last_epoch) {
+// Unless `source` is kNone, the volume returns to that server's divergent replica.
+Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoch last_epoch,
+                                 NodeId source) {
+  if (source != NodeId::kNone) {
+    const auto chosen = std::ranges::find(participants, source, &Participant::server);
+    if (chosen == participants.end() || !chosen->is_divergent) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} has no reachable divergent replica",
+                        source);
+    }
+    participants = {chosen, 1};
+  }
   const std::vector<Holder> holders = list_holders(participants);
   if (holders.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "no reachable server holds a replica");
@@ -142,9 +153,11 @@ ServerList list_unreachable_holders(ChainTable& chains, const VolumeState& volum
 
 class Salvage {
  public:
-  Salvage(ChainTable& chains, VolumeState& volume, admin::SalvageVolumeRequest request)
+  Salvage(ChainTable& chains, VolumeState& volume, admin::SalvageVolumeRequest request,
+          NodeId source)
       : chains_(chains),
         id_(volume.id),
+        source_(source),
         request_(std::move(request)),
         deadline_(chains.get_time() + kSalvageTimeout) {
     volume.status_collector = statuses_;
@@ -187,8 +200,9 @@ class Salvage {
     if (epoch_ != 0 || !std::ranges::all_of(holders_, has_status) || volume.change) {
       return false;
     }
-    CATENA_ASSIGN_OR_RETURN(const SalvagePlan plan, plan_salvage(make_participants(volume),
-                                                                 volume.record.volume().epoch()));
+    CATENA_ASSIGN_OR_RETURN(
+        const SalvagePlan plan,
+        plan_salvage(make_participants(volume), volume.record.volume().epoch(), source_));
     write_report(volume, plan);
     if (!request_.accept_loss()) {
       return true;
@@ -199,6 +213,7 @@ class Salvage {
       CATENA_ASSIGN_OR_RETURN(const PlannedChain members, choose_members(volume, plan));
       start_change(chains_, volume, members);
       volume.change->is_salvage = true;
+      volume.change->salvage_source = source_;
       epoch_ = volume.change->coordinator.get_epoch();
       chains_.queue.push(volume);
     }
@@ -207,11 +222,16 @@ class Salvage {
 
   std::vector<Participant> make_participants(const VolumeState& volume) {
     const proto::Volume& record = volume.record.volume();
+    // An open successor of an exclusion may have acknowledged writes that every holder lacks.
+    const bool may_have_successor = find_freshness_limit(chains_, volume, true) == proto::STALE;
     std::vector<Participant> participants;
     for (const NodeId server : holders_) {
       const proto::Member* member = find_member(record, server);
       proto::SealReport report;
       *report.mutable_status() = statuses_->at(server);
+      if (may_have_successor) {
+        report.mutable_status()->set_freshness(proto::STALE);
+      }
       participants.push_back(
           {.server = server,
            .was_member = member != nullptr,
@@ -233,7 +253,10 @@ class Salvage {
         std::min(plan.max_lost_bytes, volume.record.volume().spec().size_bytes()));
     report.set_lacks_last_writes(!plan.has_witness);
     report.set_needs_merge(!plan.is_merged);
-    for (const Participant& participant : make_participants(volume)) {
+    const std::vector<Participant> participants = make_participants(volume);
+    report.set_lost_snapshots(describe_lost_snapshots(find_lost_snapshots(
+        chains_.catalog, volume.record, participants, plan.log, plan.first_lost_index)));
+    for (const Participant& participant : participants) {
       if (participant.is_divergent && participant.server != plan.log.source) {
         report.add_divergent_servers(format_node_id(participant.server));
       }
@@ -300,6 +323,7 @@ class Salvage {
 
   ChainTable& chains_;
   VolumeId id_;
+  NodeId source_;
   admin::SalvageVolumeRequest request_;
   TimePoint deadline_;
   ServerList holders_;
@@ -313,13 +337,16 @@ class Salvage {
 Result<AdminOperation> start_salvage(ChainTable& chains,
                                      const admin::SalvageVolumeRequest& request) {
   CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(chains, request.name()));
-  return Salvage(chains, *volume, request);
+  CATENA_ASSIGN_OR_RETURN(const NodeId source, request.server().empty()
+                                                   ? Result<NodeId>(NodeId::kNone)
+                                                   : parse_node_id(request.server()));
+  return Salvage(chains, *volume, request, source);
 }
 
 void reconcile_salvage(ChainTable& chains, VolumeState& volume) {
   ChainChange& change = *volume.change;
-  const Result<SalvagePlan> plan =
-      plan_salvage(change.coordinator.get_participants(), volume.record.volume().epoch());
+  const Result<SalvagePlan> plan = plan_salvage(
+      change.coordinator.get_participants(), volume.record.volume().epoch(), change.salvage_source);
   if (!plan) {
     return;
   }

@@ -61,10 +61,13 @@ std::size_t count_copies(const ChainTable& chains, const VolumeState& volume) {
 // Returns whether the scheduler might no longer give `order`.
 bool is_outdated(const ChainTable& chains, const VolumeState& volume,
                  const proto::DeleteOrder& order) {
+  const NodeId server{order.server()};
+  if (std::ranges::count(chains.scheduler.list_preserved_replicas(volume.id), server) != 0) {
+    return true;
+  }
   if (!order.has_retained()) {
     return false;
   }
-  const NodeId server{order.server()};
   if (std::ranges::any_of(volume.replicas, &ReplicaState::has_damage) &&
       chains.scheduler.is_needed_for_repair(volume.id, server)) {
     return true;

@@ -47,6 +47,7 @@ struct ChainChange {
   TimePoint phase_start_time;
   bool is_delegated = false;  // The head runs it, so it has no reports and only one phase.
   bool is_salvage = false;
+  NodeId salvage_source = NodeId::kNone;     // If the operator has chosen it.
   std::optional<proto::DataLoss> data_loss;  // Recorded with the activation.
   TimePoint commit_query_time = kNever;      // Of the first. See commit_query.h.
   std::vector<NodeId> answered_gateways;
@@ -112,9 +113,9 @@ struct VolumeState {
   std::uint64_t attachment_sequence = 0;
   // When one of those two was last seen to change, which outdates the clients that only read.
   TimePoint outdating_time = kDistantPast;
-  NodeId reader_gateway = NodeId::kNone;  // This and the next are as in ReplicaStatus.
-  bool has_other_reader_gateways = false;
-  TimePoint reader_time = kDistantPast;  // When those two were last seen to change.
+  absl::InlinedVector<NodeId, 2> reader_gateways;  // This and the next are as in ReplicaStatus.
+  bool has_unlisted_readers = false;
+  TimePoint reader_time = kDistantPast;  // When reader_gateways was last seen to change.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};

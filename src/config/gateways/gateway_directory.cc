@@ -12,6 +12,7 @@ namespace {
 // These limits and kMaxCredentialBytes keep an update within kMaxMessageSize.
 constexpr int kMaxVolumesPerUpdate = 1024;
 constexpr std::size_t kMaxListingScanCount = 4096;
+constexpr Duration kLightVolumeLifetime = 1500ms;  // More than the interval of the keep-alives.
 
 }  // namespace
 
@@ -21,6 +22,11 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
   if (entry.subscription_id == 0) {
     entry.subscription_id = loop_.get_random() | 1U;
     known_gateways_.try_emplace(strip_shard(gateway));
+  }
+  if (const TimePoint now = loop_.get_time();
+      request.has_light_volume() &&
+      std::exchange(light_volume_expiry_time_, now + kLightVolumeLifetime) <= now) {
+    send_empty_updates();
   }
   Update update;
   apply_subscriptions(gateway, request, update);
@@ -153,6 +159,10 @@ void GatewayDirectory::publish_leader(NodeId leader) {
     return;
   }
   lost_shards_.clear();  // They may only have moved to the leader.
+  send_empty_updates();
+}
+
+void GatewayDirectory::send_empty_updates() {
   for (const auto& [id, gateway] : gateways_) {
     Update update;
     send_update(id, update);
@@ -378,6 +388,9 @@ void GatewayDirectory::send_update(NodeId gateway, Update& update) {
   update.message.set_zone_format(to_number(state_.get_format()));
   update.message.set_is_backlogged(is_backlogged_);
   update.message.set_activity_interval_ns(activity_interval_.count());
+  const TimePoint now = loop_.get_time();
+  update.message.mutable_sharing()->set_has_light_volume(now < light_volume_expiry_time_);
+  update.message.mutable_sharing()->set_clock_ns(now.time_since_epoch().count());
   if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) {
     update.message.set_subscription_id(entry->second.subscription_id);
   }

@@ -115,6 +115,7 @@ class GatewayDirectory {
                           proto::GatewayUpdate& update) const;
   void add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const;
   void send_update(NodeId gateway, Update& update);
+  void send_empty_updates();
 
   EventLoop& loop_;
   Transport& transport_;
@@ -122,6 +123,7 @@ class GatewayDirectory {
   NodeId leader_ = NodeId::kNone;
   bool is_backlogged_ = false;
   Duration activity_interval_{};
+  TimePoint light_volume_expiry_time_ = TimePoint::min();  // See proto::GatewayUpdate::Sharing.
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;
   std::map<NodeId, ShardReport> last_reports_;    // Kept when a connection closes.

@@ -65,6 +65,7 @@ bool change_state(ServerTable& table, ServerState& server, HealthEvent event) {
   }
   if (was_reachable && !is_reachable(server)) {
     server.failure_time = table.get_time();
+    server.lag_start_time = kNever;  // A lag after its return has not lasted since the failure.
     penalize_failure(server);
   }
   if (event == kSilence) {

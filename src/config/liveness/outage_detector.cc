@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "config/liveness/health_machine.h"
+#include "wire/message_type.h"
 
 namespace catena::config {
 namespace {
@@ -61,6 +62,30 @@ std::size_t count_late_answers_after(const ServerTable& table, TimePoint time) {
   });
 }
 
+// The timeouts of one fault are a heartbeat interval apart, and a little more.
+Duration get_timeout_spread(const ServerTable& table) { return table.options.failure_timeout / 3; }
+
+TimePoint get_contact_time(const ServerState& server) {
+  return std::max(server.heartbeat_time, server.pong_time);
+}
+
+// An overload delays single hosts by chance, but not much of the zone at the same moment. Servers
+// that have just failed count too, because a fault may spread.
+bool is_mass_outage(const ServerTable& table, const std::vector<ServerState*>& servers) {
+  std::size_t server_count = servers.size();
+  absl::btree_set<NodeId> domains;
+  for (const ServerState* server : servers) {
+    domains.insert(server->domain);
+  }
+  for (const auto& [id, server] : table.servers) {
+    if (is_unreachable(server) && table.get_time() - table.failure_timeout < server.failure_time) {
+      ++server_count;
+      domains.insert(server.domain);
+    }
+  }
+  return kLocalFaultDivisor * server_count > table.servers.size() && domains.size() > 2;
+}
+
 }  // namespace
 
 void OutageDetector::handle_report(const proto::HealthReport& report) {
@@ -69,7 +94,7 @@ void OutageDetector::handle_report(const proto::HealthReport& report) {
     const Duration silence = to_bounded_duration(peer.silence_ns());
     // If the leader has heard the server since, only the observer's link has failed.
     if (entry == table_.index.end() || silence == 0ns || is_unreachable(*entry->second) ||
-        table_.get_time() - silence < entry->second->heartbeat_time) {
+        table_.get_time() - silence < get_contact_time(*entry->second)) {
       continue;
     }
     ServerState& server = *entry->second;
@@ -88,6 +113,12 @@ void OutageDetector::record_heartbeat(ServerState& server) const {
   }
 }
 
+void OutageDetector::record_pong(ServerState& server) const {
+  count_probe("config.outage_disproved_by_ping");
+  server.pong_time = table_.get_time();
+  record_heartbeat(server);
+}
+
 void OutageDetector::check_servers(Duration own_delay, Duration heartbeat_allowance) {
   first_check_time_ = std::min(first_check_time_, table_.get_time());
   check_polls(own_delay, heartbeat_allowance);
@@ -101,25 +132,54 @@ bool OutageDetector::is_silent(const ServerState& server, TimePoint time) const 
              table_.failure_timeout + table_.options.failure_timeout / 2;
 }
 
-void OutageDetector::check_timeouts() {
-  const TimePoint now = table_.get_time();
-  // The timeouts of one fault are a heartbeat interval apart. Without a common verdict, the first
-  // changes would choose members that are about to time out, and would have to be repeated.
+OutageDetector::ServerPointers OutageDetector::list_silent_servers(TimePoint time) const {
+  // Without a common verdict, the first changes would choose members that are about to time out,
+  // and would have to be repeated.
   const bool has_timeout = std::ranges::any_of(table_.servers, [&](const auto& entry) {
-    return is_reachable(entry.second) && is_silent(entry.second, now);
+    return is_reachable(entry.second) && is_silent(entry.second, time);
   });
-  const Duration advance = has_timeout ? table_.options.failure_timeout / 3 : 0ns;
+  const Duration advance = has_timeout ? get_timeout_spread(table_) : 0ns;
   ServerPointers servers;
-  std::size_t lost_count = 0;
   for (auto& [id, server] : table_.servers) {
     const bool is_registration_overdue =
         is_unknown(server) &&
-        now - server.liveness_time > kRegistrationTimeoutFactor * table_.failure_timeout;
-    if (!is_unreachable(server) && (is_silent(server, now + advance) || is_registration_overdue)) {
+        time - server.liveness_time > kRegistrationTimeoutFactor * table_.failure_timeout;
+    if (!is_unreachable(server) && (is_silent(server, time + advance) || is_registration_overdue)) {
       servers.push_back(&server);
-      lost_count += is_suspected(server) || server.observed_silence >= table_.tolerance ? 1 : 0;
     }
   }
+  return servers;
+}
+
+// A starved host may pause just when others fail, so it gets its whole timeout. Omitting it from
+// the verdict instead would leave the exclusion incomplete if it has failed too.
+bool OutageDetector::is_starved_host_awaited(const ServerPointers& servers) const {
+  const TimePoint now = table_.get_time();
+  const auto is_awaited = [&](const ServerState* server) {
+    return table_.has_late_heartbeats(*server) && !is_silent(*server, now);
+  };
+  const auto is_overdue = [&](const ServerState* server) {
+    return is_silent(*server, now - get_timeout_spread(table_));
+  };
+  return table_.overload_delay > 0ns && std::ranges::any_of(servers, is_awaited) &&
+         std::ranges::none_of(servers, is_overdue);
+}
+
+void OutageDetector::check_timeouts() {
+  const TimePoint now = table_.get_time();
+  ServerPointers servers = list_silent_servers(now);
+  ServerPointers recent_servers = servers;  // They have timed out at about the same time.
+  std::erase_if(recent_servers, [&](const ServerState* server) {
+    return !is_silent(*server, now) || is_silent(*server, now - table_.failure_timeout);
+  });
+  if (!servers.empty() && !is_mass_outage(table_, recent_servers)) {
+    servers = list_silent_servers(now - table_.overload_delay);
+  } else if (is_starved_host_awaited(servers)) {
+    return;
+  }
+  const std::size_t lost_count = std::ranges::count_if(servers, [this](const ServerState* server) {
+    return is_suspected(*server) || server->observed_silence >= table_.tolerance;
+  });
   if (!servers.empty()) {
     declare_outage(servers, 2 * lost_count > servers.size());
   }
@@ -134,19 +194,22 @@ void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowanc
     peak_own_delay_ = 0ns;
     return;
   }
-  peak_own_delay_ = std::max(peak_own_delay_, own_delay);
+  // The time that a new leader took to load its state precedes the wait.
+  peak_own_delay_ = now == first_check_time_ ? 0ns : std::max(peak_own_delay_, own_delay);
   const Duration base_timeout = get_poll_timeout(table_);
   const Duration poll_interval = base_timeout / kPollsPerTimeout;
   if (now - start_time < poll_interval) {
     return;
   }
-  const TimePoint loss_time = find_last_loss(table_, now - poll_interval);
+  // The leader may have sent a poll late, and the zone's links may delay its answer.
+  const Duration allowance = peak_own_delay_ + previous_allowance_;
+  const TimePoint loss_time = find_last_loss(table_, now - std::min(poll_interval, allowance));
   ServerPointers servers;
   TimePoint poll_time =
       std::max(start_time + poll_interval,
                first_check_time_);  // Since then, each of `servers` has had a pending poll.
   for (auto& [id, server] : table_.servers) {
-    if (is_unreachable(server) || server.heartbeat_time >= std::max(start_time, loss_time)) {
+    if (is_unreachable(server) || get_contact_time(server) >= std::max(start_time, loss_time)) {
       continue;
     }
     if (!server.is_poll_pending || (now - server.last_poll_time >= poll_interval &&
@@ -156,14 +219,17 @@ void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowanc
     servers.push_back(&server);
     poll_time = std::max(poll_time, server.poll_time);
   }
-  // The leader may have sent a poll late, and may have yet to read the answers of `own_delay`.
+  // The leader may have yet to read the answers of `own_delay`.
   const Duration wait = now - own_delay - poll_time;
-  const Duration allowance = peak_own_delay_ + previous_allowance_;
+  const Duration ping_timeout = poll_interval / 2;
+  const Duration timeout = std::max(base_timeout, (base_timeout / 2) + allowance) +
+                           (is_mass_outage(table_, servers) ? 0ns : table_.overload_delay);
   // In an overload, and after a blip, answers still arrive. An outage leaves a gap.
-  if (wait < std::max(base_timeout, (base_timeout / 2) + allowance) ||
+  if (wait < timeout - ping_timeout ||
       kServersPerOutlier * count_late_answers_after(table_, now - own_delay - (wait / 2)) >=
           servers.size() ||
-      find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever) {
+      find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever ||
+      !confirm_by_ping(servers, now - own_delay - ping_timeout)) {
     return;
   }
   count_probe("config.outage_found_by_poll");
@@ -173,9 +239,25 @@ void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowanc
   declare_outage(servers, true);
 }
 
+// A connection that has lost a poll or a heartbeat may stay silent after the fault has ended, until
+// it retransmits. The bulk lane has rarely lost anything. Returns whether each of `servers` was
+// pinged by `deadline`.
+bool OutageDetector::confirm_by_ping(const ServerPointers& servers, TimePoint deadline) {
+  bool is_confirmed = true;
+  for (ServerState* server : servers) {
+    if (server->ping_time < server->poll_time) {
+      server->ping_time = table_.get_time();
+      table_.transport.send(server->id, Lane::kBulk, MessageType::kPing, {});
+    }
+    is_confirmed &= server->ping_time <= deadline;
+  }
+  return is_confirmed;
+}
+
 void OutageDetector::declare_outage(const ServerPointers& servers, bool is_confirmed) {
   std::vector<NodeId> ids;
   for (ServerState* server : servers) {
+    count_probe("config.server_timed_out");
     spdlog::info("{} is unreachable: timeout", server->id);
     ids.push_back(server->id);
     change_state(table_, *server, HealthEvent::kSilence);

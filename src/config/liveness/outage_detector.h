@@ -19,6 +19,7 @@ class OutageDetector {
 
   void handle_report(const proto::HealthReport& report);
   void record_heartbeat(ServerState& server) const;
+  void record_pong(ServerState& server) const;
   // Call it periodically. The leader may read answers late by `own_delay`, and the zone's links may
   // delay them by `heartbeat_allowance`.
   void check_servers(Duration own_delay, Duration heartbeat_allowance);
@@ -28,8 +29,11 @@ class OutageDetector {
  private:
   using ServerPointers = std::vector<ServerState*>;
 
+  [[nodiscard]] ServerPointers list_silent_servers(TimePoint time) const;
+  [[nodiscard]] bool is_starved_host_awaited(const ServerPointers& servers) const;
   void check_timeouts();
   void check_polls(Duration own_delay, Duration heartbeat_allowance);
+  bool confirm_by_ping(const ServerPointers& servers, TimePoint deadline);
   void declare_outage(const ServerPointers& servers, bool is_confirmed);
 
   ServerTable& table_;

@@ -15,7 +15,6 @@
 namespace catena::config {
 namespace {
 
-constexpr int kMaxHeartbeatDelay = 4;  // In failure timeouts.
 // Saturated links lose packets, so the timeout grows with the delay that most heartbeats have.
 constexpr int kHeartbeatDelayFactor = 4;
 
@@ -26,7 +25,7 @@ void record_heartbeat_delay(const ServerTable& table, ServerState& server, Durat
   const Duration timeout = table.options.failure_timeout;
   Duration& peak = server.peak_heartbeat_delay;
   const double decay = get_decay(table.get_time() - server.heartbeat_time, kNoiseWindow);
-  peak = std::max(std::min(delay, std::clamp(2 * peak, timeout / 16, kMaxHeartbeatDelay * timeout)),
+  peak = std::max(std::min(delay, std::clamp(2 * peak, timeout / 16, kMaxLoadDelay * timeout)),
                   from_seconds(to_seconds(peak) * decay));
 }
 
@@ -82,15 +81,15 @@ void ServerHealth::discard_registration(NodeId id) {
 void ServerHealth::check_servers(Duration delay, Duration backlog_delay) {
   // Heartbeats may be waiting to be read for as long as the leader itself is late (I9).
   recent_delay_ = std::max({delay, backlog_delay, recent_delay_ * 15 / 16});
-  heartbeat_delay_ = get_median_heartbeat_delay(table_);
+  table_.heartbeat_delay = get_median_heartbeat_delay(table_);
   table_.failure_timeout = table_.options.failure_timeout + (2 * recent_delay_) +
-                           (kHeartbeatDelayFactor * heartbeat_delay_);
+                           (kHeartbeatDelayFactor * table_.heartbeat_delay);
   const TimePoint now = table_.get_time();
   const Duration elapsed = now - std::exchange(check_time_, now);
   for (auto& [id, server] : table_.servers) {
     update_penalty(table_, server, elapsed);
   }
-  outage_detector_.check_servers(delay, kHeartbeatDelayFactor * heartbeat_delay_);
+  outage_detector_.check_servers(delay, kHeartbeatDelayFactor * table_.heartbeat_delay);
   slow_server_detector_.classify_servers();
 }
 
@@ -213,7 +212,7 @@ void ServerHealth::handle_link_failure(NodeId reporter, NodeId peer) {
   // A peer that has crashed answers no probe either, and sends no further heartbeat. After a
   // zone-wide silence, a connection may stay in exponential backoff for as long again. In a
   // congested zone, the report may be as late as a heartbeat.
-  const Duration confirmation_delay = timeout + (2 * get_noise_delay()) + heartbeat_delay_;
+  const Duration confirmation_delay = timeout + (2 * get_noise_delay()) + table_.heartbeat_delay;
   if (link.confirmation_time >= link.first_report_time ||
       second.heartbeat_time > link.first_report_time + confirmation_delay) {
     link.confirmation_time = now;

@@ -26,6 +26,7 @@ class ServerHealth {
   // long other messages of servers wait.
   void check_servers(Duration delay, Duration backlog_delay = 0ns);
   void handle_heartbeat(NodeId id, proto::Heartbeat heartbeat);
+  void handle_pong(NodeId id) { outage_detector_.record_pong(table_.get_server(id)); }
   // The server registers without a store.
   void mark_disk_failed(NodeId id) { table_.get_server(id).heartbeat.set_is_disk_failed(true); }
   void handle_registered(NodeId id);
@@ -53,8 +54,9 @@ class ServerHealth {
   [[nodiscard]] Duration get_failure_timeout() const { return table_.failure_timeout; }
   // Returns the decaying peak of how late the leader has been.
   [[nodiscard]] Duration get_own_delay() const { return recent_delay_; }
+  // Returns whether the heartbeats of `server` have timed out, and no overload explains that.
   [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const {
-    return outage_detector_.is_silent(server, time);
+    return outage_detector_.is_silent(server, time - table_.overload_delay);
   }
   // Returns how much longer than usual a reachable server may be silent, because much of the zone
   // has lagged recently (I9).
@@ -80,7 +82,6 @@ class ServerHealth {
   AutomaticDrain automatic_drain_;
   TimePoint check_time_ = table_.get_time();
   Duration recent_delay_{};
-  Duration heartbeat_delay_{};  // The median of the servers' peaks.
 };
 
 }  // namespace catena::config

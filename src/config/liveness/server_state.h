@@ -58,6 +58,8 @@ struct ServerState {
   TimePoint poll_time = kDistantPast;  // Of the first poll after a heartbeat.
   TimePoint last_poll_time = kDistantPast;
   TimePoint late_answer_time = kDistantPast;
+  TimePoint ping_time = kDistantPast;
+  TimePoint pong_time = kDistantPast;
   bool is_poll_pending = false;
 
   // See slow_server_detector.h.

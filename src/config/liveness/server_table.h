@@ -16,6 +16,12 @@ namespace catena::config {
 
 // Of the peaks of delays that the whole zone has had.
 inline constexpr Duration kNoiseWindow = 7s;
+// In failure timeouts: the longest delay that the zone's load can explain.
+inline constexpr int kMaxLoadDelay = 4;
+// A delay is unusual at this multiple of the usual one.
+inline constexpr int kUnusualLagFactor = 3;
+// A fault of at most this share of the zone is a local one.
+inline constexpr std::size_t kLocalFaultDivisor = 8;
 
 inline double get_decay(Duration elapsed, Duration window) {
   return std::exp(-to_seconds(elapsed) / to_seconds(window));
@@ -53,6 +59,10 @@ struct ServerTable {
   [[nodiscard]] ServerState& get_server(NodeId id) { return *index.at(id); }
   [[nodiscard]] const ServerState& get_server(NodeId id) const { return *index.at(id); }
 
+  [[nodiscard]] bool has_late_heartbeats(const ServerState& server) const {
+    return server.peak_heartbeat_delay > kUnusualLagFactor * heartbeat_delay;
+  }
+
   // Makes `server` send this leader a heartbeat at once.
   void poll_server(ServerState& server);
 
@@ -65,6 +75,9 @@ struct ServerTable {
   Duration failure_timeout = options.failure_timeout;
   Duration tolerance{};  // The least lag that makes a server slow.
   Duration noise{};      // The decaying peak of the lag that too many domains have for a verdict.
+  // By how much the guests' usual latency would raise the tolerance beyond its maximum.
+  Duration overload_delay{};
+  Duration heartbeat_delay{};  // The median of the servers' peaks.
   absl::btree_set<NodeId> suspected_servers;
   bool is_policy_outdated = false;  // The gateways lack a change of those, or of the tolerance.
   std::map<NodeId, ServerState> servers;

@@ -17,8 +17,6 @@
 namespace catena::config {
 namespace {
 
-// A lag is unusual at this multiple of the usual longest latency, and of the noise.
-constexpr int kUnusualLagFactor = 3;
 // The tolerance stays within these fractions of the failure timeout.
 constexpr int kMinToleranceDivisor = 25;
 constexpr int kMaxToleranceDivisor = 2;
@@ -26,9 +24,6 @@ constexpr int kUnmeasuredToleranceDivisor = 4;  // For a zone with too few reque
 // In failure timeouts.
 constexpr int kUnmeasuredVerdictDelay = 3;
 constexpr int kMaxThreshold = 8;
-
-// At most this share of the domains, or two of that many, can have slow servers.
-constexpr std::size_t kSlowDomainDivisor = 8;
 
 // Bounds the share of the leader's time that classifying takes in a large fault.
 constexpr Duration kClassificationDelayPerObserver = 50us;
@@ -56,6 +51,15 @@ constexpr std::size_t kTesterStride = 7919;  // Spreads the tests of one rack ov
 void describe_server(const ServerState& server, proto::Member& member) {
   member.set_server(server.record.id());
   member.set_address(server.record.address());
+}
+
+// Where guests usually wait long, hosts lack processor time by turns, and dropping each costs
+// copies without end. Such a host delays its heartbeats too, unlike a bad disk, and still answers
+// probes.
+bool is_host_starved(const ServerTable& table, const ServerState& server) {
+  return table.tolerance > table.options.failure_timeout / kUnmeasuredToleranceDivisor &&
+         table.has_late_heartbeats(server) &&
+         server.lag < (kUnmeasuredVerdictDelay * table.failure_timeout) + table.overload_delay;
 }
 
 }  // namespace
@@ -181,9 +185,9 @@ void SlowServerDetector::update_domains() {
   }
   domain_count_ = racks.size() < kCopyCount ? work_rates.size() : racks.size();
   median_work_rate_ = find_median(std::move(work_rates));
-  max_slow_domain_count_ = domain_count_ < kSlowDomainDivisor
+  max_slow_domain_count_ = domain_count_ < kLocalFaultDivisor
                                ? 1
-                               : std::max<std::size_t>(domain_count_ / kSlowDomainDivisor, 2);
+                               : std::max<std::size_t>(domain_count_ / kLocalFaultDivisor, 2);
   if (racks.size() < kCopyCount) {
     for (auto& [id, server] : table_.servers) {
       server.domain = id;
@@ -208,12 +212,21 @@ void SlowServerDetector::update_tolerance() {
   }
   const Duration timeout = table_.options.failure_timeout;
   is_tolerance_measured_ = !latencies.empty();
-  const Duration measured_tolerance = kUnusualLagFactor * find_median(std::move(latencies));
-  is_tolerance_capped_ = measured_tolerance > timeout / kMaxToleranceDivisor;
-  const Duration tolerance = is_tolerance_measured_
-                                 ? std::clamp(measured_tolerance, timeout / kMinToleranceDivisor,
-                                              timeout / kMaxToleranceDivisor)
-                                 : timeout / kUnmeasuredToleranceDivisor;
+  // The hosts' delays outlast a gap in the guests' requests.
+  const Duration measured_tolerance =
+      is_tolerance_measured_ ? kUnusualLagFactor * find_median(std::move(latencies))
+                             : from_seconds(to_seconds(table_.tolerance) *
+                                            get_decay(kHealthReportInterval, kNoiseWindow));
+  // Rare delays are many times the usual longest one, and continue while that dips.
+  const Duration excess =
+      std::clamp(measured_tolerance - (timeout / kMaxToleranceDivisor), 0ns, timeout);
+  table_.overload_delay =
+      std::max(kMaxLoadDelay * excess,
+               table_.overload_delay - (timeout / (kNoiseWindow / kHealthReportInterval)));
+  const Duration tolerance = std::clamp(
+      measured_tolerance,
+      timeout / (is_tolerance_measured_ ? kMinToleranceDivisor : kUnmeasuredToleranceDivisor),
+      timeout / kMaxToleranceDivisor);
   const Duration previous = std::exchange(table_.tolerance, tolerance);
   if (tolerance > 2 * previous || previous > 2 * tolerance) {
     spdlog::info("a server is slow from lag={:.0f}ms", 1000 * to_seconds(tolerance));
@@ -315,7 +328,10 @@ void SlowServerDetector::classify_reachable_server(ServerState& server, const Ev
                                                    Duration elapsed) {
   const TimePoint now = table_.get_time();
   const Duration threshold = get_lasting_threshold();
-  const Duration verdict_delay = kUnmeasuredVerdictDelay * table_.failure_timeout;
+  const bool is_starved = is_host_starved(table_, server);
+  // Starvation is a fault once it has lasted as long as the slowness that leads to a drain.
+  const Duration verdict_delay = is_starved ? from_seconds(kReplacementPenalty)
+                                            : kUnmeasuredVerdictDelay * table_.failure_timeout;
   if (server.lag < threshold * 3 / 4 || has_replication_backlog(server, evidence)) {
     // A dip, or a gap in the reports, takes back only its own duration.
     if (server.lag_start_time != kNever) {
@@ -337,7 +353,9 @@ void SlowServerDetector::classify_reachable_server(ServerState& server, const Ev
   server.lag_start_time = std::min(server.lag_start_time, now);
   const bool is_marginal =
       server.lag < std::max(get_threshold(), table_.tolerance + get_common_lag(server.id));
-  if ((!is_tolerance_measured_ || is_tolerance_capped_ || is_marginal) &&
+  const bool is_tolerance_capped =
+      table_.tolerance == table_.options.failure_timeout / kMaxToleranceDivisor;
+  if ((!is_tolerance_measured_ || is_tolerance_capped || is_marginal || is_starved) &&
       now - server.lag_start_time < verdict_delay) {
     return;
   }

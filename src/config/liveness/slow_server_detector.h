@@ -22,7 +22,9 @@ class SlowServerDetector {
 
   [[nodiscard]] proto::HealthPolicy make_policy(NodeId observer) const;
   // Returns how much the zone's recent lag adds to every verdict on a reachable server.
-  [[nodiscard]] Duration get_noise_delay() const { return get_threshold() - table_.tolerance; }
+  [[nodiscard]] Duration get_noise_delay() const {
+    return std::max(get_threshold() - table_.tolerance, table_.overload_delay);
+  }
 
  private:
   struct Observation {
@@ -78,8 +80,7 @@ class SlowServerDetector {
   TimePoint survey_time_ = kDistantPast;
 
   bool is_tolerance_measured_ = false;
-  bool is_tolerance_capped_ = false;  // Usual delays may then add up to it.
-  Duration mean_noise_{};             // Of the lag whose peak is ServerTable.noise.
+  Duration mean_noise_{};  // Of the lag whose peak is ServerTable.noise.
   TimePoint classification_time_;
   // The decaying peak of the lag that any one observer has reported, up to the tolerance.
   absl::btree_map<NodeId, Duration> domain_lags_;

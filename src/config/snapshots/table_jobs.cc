@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "config/chains/lost_snapshots.h"
 #include "config/chains/volume_controller.h"
 #include "wire/codec.h"
 
@@ -109,6 +110,7 @@ void TableJobs::handle_report(const proto::SnapshotReport& report) {
           (is_refusal ? request.request_id() : entry->second.step.first_request_id)) {
     return;
   }
+  record_snapshots(catalog_, id, report.table());
   job->report = report;
   Plan plan = is_refusal ? std::unexpected(Error{static_cast<ErrorCode>(report.error_code()),
                                                  report.error_message()})

@@ -9,6 +9,7 @@
 #include "base/assign_or_return.h"
 #include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
+#include "config/chains/lost_snapshots.h"
 #include "config/chains/rollback_policy.h"
 #include "config/common/volume_labels.h"
 #include "config/status/damage_report.h"
@@ -221,9 +222,11 @@ admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto
     info.set_parent(spec.parent().name());
     info.set_flattening(spec.parent().is_flattening());
   }
+  std::vector<std::string> losses = list_snapshot_losses(replica.committed, spec.id());
   if (record.has_data_loss()) {
-    info.set_data_loss(describe_data_loss(record.data_loss()));
+    losses.insert(losses.begin(), describe_data_loss(record.data_loss()));
   }
+  info.set_data_loss(fmt::format("{}", fmt::join(losses, "; ")));
   for (const proto::Member& member : record.members()) {
     admin::ChainMemberInfo& entry = *info.add_chain();
     entry.set_server(format_node_id(NodeId{member.server()}));

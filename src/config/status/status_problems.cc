@@ -172,7 +172,34 @@ std::optional<Problem> find_damage(const ZoneView& zone, const VolumeState& volu
                       *std::move(damage), volume.id);
 }
 
+std::optional<Problem> find_preserved_replica(const ZoneView& zone, VolumeId id) {
+  const std::vector<NodeId> servers = zone.scheduler.list_preserved_replicas(id);
+  if (servers.empty()) {
+    return std::nullopt;
+  }
+  const proto::Volume& record = zone.get_volume(id).record.volume();
+  return Problem{
+      .kind = "replica_preserved",
+      .severity = Severity::kCritical,
+      .reason = fmt::format("the volume has continued without writes that {} holds, so that "
+                            "replica is preserved",
+                            format_nodes(servers)),
+      .action = fmt::format("To return to that replica and discard the later writes, see `catena "
+                            "volume salvage {} --server {}`. The command discards it instead",
+                            record.spec().name(), servers.front()),
+      .command = fmt::format("catena volume confirm {} {} --accept-loss", record.spec().name(),
+                             NodeId{record.members(0).server()}),
+      .nodes = servers,
+      .volumes = {id}};
+}
+
 void add_volume_problems(const ZoneView& zone, Problems& problems) {
+  const std::vector<VolumeId> preserving = zone.scheduler.list_volumes_with_preserved_replica();
+  for (const VolumeId id : preserving | std::views::take(kMaxProblemsPerKind)) {
+    if (std::optional<Problem> problem = find_preserved_replica(zone, id)) {
+      problems.push_back(*std::move(problem));
+    }
+  }
   const std::vector<VolumeId> damaged = zone.scheduler.list_damaged_volumes();
   for (const VolumeId id : damaged | std::views::take(kMaxProblemsPerKind)) {
     const VolumeState* volume = zone.find_volume(id);
@@ -240,6 +267,9 @@ Problem explain_copies(const ZoneView& zone, const VolumeState& volume) {
   }
   if (std::optional<Problem> outage = find_outage(zone, volume)) {
     return *std::move(outage);
+  }
+  if (std::optional<Problem> problem = find_preserved_replica(zone, volume.id)) {
+    return *std::move(problem);
   }
   if (std::optional<Advice> advice = zone.scheduler.find_space_problem(volume.id)) {
     return {.reason = std::move(advice->reason), .command = std::move(advice->command)};

@@ -355,7 +355,6 @@ std::optional<ReplyStatus> ScriptedChain::send_write(WriteRequest request, char 
   while (const auto body = receive(server, type)) {
     if (const WriteReply reply = parse_write_reply(type, *body).value();
         reply.request_number == request.request_number) {
-      last_contention_ = reply.contention;
       return reply.status;
     }
   }

@@ -82,7 +82,6 @@ class ScriptedChain {
   // Sends `request` in the current epoch, with a payload that is filled with `fill`.
   std::optional<ReplyStatus> send_write(WriteRequest request, char fill, std::uint32_t server);
   std::optional<ReplyStatus> write_block(std::uint64_t block, char fill);
-  [[nodiscard]] Contention get_last_contention() const { return last_contention_; }
   // Returns the content of the block, or else the status.
   std::optional<std::expected<std::string, ReplyStatus>> read_block(std::uint32_t server,
                                                                     std::uint64_t block,
@@ -156,7 +155,6 @@ class ScriptedChain {
   std::uint64_t snapshot_request_count_ = 0;
   Format zone_format_ = Format::k2;
   bool is_clone_ = false;
-  Contention last_contention_ = Contention::kNone;  // Of the last write reply.
 };
 
 }  // namespace catena

@@ -46,7 +46,7 @@ def measure_longest_write(clients):
 
 
 @pytest.mark.parametrize("source", ["storage", pytest.param("gateway-1", marks=pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="TCP's shares vary, so the wait is 12 to 17 s"))])
+    raises=AssertionError, strict=False, reason="TCP's shares vary, so the wait is 5 to 11 s"))])
 def test_no_write_starves(cluster, source):
     cluster.run_command("volume", "create", "v", "--size", "1M", "--count", VOLUME_COUNT)
     clients = [cluster.connect_client(f"v{index}") for index in range(VOLUME_COUNT)]

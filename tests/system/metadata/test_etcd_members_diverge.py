@@ -66,6 +66,14 @@ def raise_raft_term(cluster, nodes, expected_term):
     require_condition(wait_until(pass_leadership, HEAL_TIMEOUT), "the Raft term did not rise")
 
 
+def save_started_members(cluster):
+    """The copy of a member that has not finished its first start would be replaced, not used."""
+    require_condition(
+        wait_until(lambda: all(get_member_status(cluster, node) for node in ETCD_NODES),
+                   HEAL_TIMEOUT), "an etcd member did not start")
+    save_metadata_store(cluster)
+
+
 def restore_member(cluster, node):
     path = get_etcd_directories(cluster)[node]
     shutil.rmtree(path)
@@ -85,7 +93,7 @@ def test_members_agree_after_rebuild(cluster, is_disk_old):
     and index. The third member applies later commits to other content until it is evicted.
     No config replica may lead on that content."""
     cluster.run_command("volume", "create", "a", "--size", "4M")
-    save_metadata_store(cluster)
+    save_started_members(cluster)
     lagging, current, restored = sorted(ETCD_NODES,
                                         key=lambda node: not is_raft_leader(cluster, node))
     cluster.kill(lagging)
@@ -122,7 +130,7 @@ def test_member_that_rejects_the_raft_log_is_replaced(cluster, lost_entry_count)
     """The third member has committed entries at whose indexes the others have a later Raft term,
     or no entry yet. It accepts no further entry, and never serves."""
     cluster.run_command("volume", "create", "a", "--size", "4M")
-    save_metadata_store(cluster)
+    save_started_members(cluster)
     lagging, current, restored = sorted(ETCD_NODES,
                                         key=lambda node: not is_raft_leader(cluster, node))
     cluster.kill(lagging)
@@ -148,7 +156,7 @@ def test_member_that_rejects_the_raft_log_is_replaced(cluster, lost_entry_count)
 @pytest.mark.open_bug
 def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
     """Its log counts as the latest, so it can be elected, but the others reject its entries."""
-    save_metadata_store(cluster)
+    save_started_members(cluster)
     lagging, current, restored = sorted(ETCD_NODES,
                                         key=lambda node: not is_raft_leader(cluster, node))
     cluster.kill(lagging)

@@ -69,6 +69,20 @@ def test_new_leader_keeps_the_volume_of_a_reader_whose_gateway_is_down(cluster):
     assert not harness.wait_until(lambda: cluster.try_command("volume", "delete", "v"), 60)
 
 
+def test_rebuilt_store_keeps_the_volume_of_an_earlier_reader_whose_gateway_is_down(cluster):
+    """Nothing but the volume's servers remembers that gateway-1 exists."""
+    create_volume(cluster)
+    start_writer(cluster, "N", gateway="gateway-2").quit_process()
+    start_reader(cluster)
+    start_reader(cluster, gateway="gateway-2").quit_process()
+    cluster.kill("gateway-1")
+    replace_metadata_store(cluster, is_restored=False)
+    require_server_count(cluster, 3)
+    rebuild_metadata_store(cluster)
+    wait_until(lambda: "no report from gateway-1" in cluster.run_failing("volume", "delete", "v"),
+               "the refusal names gateway-1")
+
+
 def test_outdated_vm_does_not_hide_the_idle_owner(cluster):
     create_volume(cluster)
     old_vm = start_writer(cluster, "O", gateway="gateway-2")

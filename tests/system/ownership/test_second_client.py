@@ -123,7 +123,7 @@ def test_write_beside_an_idle_owner_fails_with_the_owner_and_the_remedy(cluster,
     second_vm = start_reader(cluster, gateway="gateway-2")
     second_vm.start_write("X")
     assert_write_refused(second_vm, HOLD_TIMEOUT)
-    log = (cluster.directory / "logs/gateway-2.log").read_text()
+    log = cluster.wait_for_log("gateway-2", "first failed request")
     assert f"pid {owner.process.pid} on {socket.gethostname()}" in log
     assert "catena volume attach v gateway-2" in log
     owner.quit_process()

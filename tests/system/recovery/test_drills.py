@@ -1,6 +1,7 @@
 """Small versions of the recovery drills. They assert only what does not depend on speed."""
 
 import json
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -57,6 +58,15 @@ def test_scenario_keeps_its_promises(work_directory: Path, scenario: str, fault:
     assert list_failed_checks(report, (*keys, *LOCAL_CHECKS)) == []
     assert 0 < report["peak_zone_budget_fraction"] <= 1
     assert (work_directory / "report.html").read_text().count("<svg") == 5
+
+
+@pytest.mark.parametrize("scenario", ["partition", "site-restart"])
+def test_snapshots_and_clones_survive(work_directory: Path, scenario: str) -> None:
+    report = run_drill(work_directory, scenario, "--fault", "3s", "--usage", "0.4",
+                       "--snapshot-volumes", "3")
+    assert list_failed_checks(report, SAFETY_CHECKS) == []
+    assert re.search(r"and \d+ snapshots with a clone", report["checks"]["correctness"]["measured"])
+    assert ("skip" in report["checks"]) == (scenario == "site-restart")
 
 
 def test_slow_server_faults_lose_nothing(work_directory: Path) -> None:

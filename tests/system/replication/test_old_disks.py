@@ -9,7 +9,8 @@ import time
 import pytest
 
 from harness import CONFIG_NODES, HEAL_TIMEOUT, HELD_REQUEST_TIMEOUT, require_condition, wait_until
-from metadata_support import require_status, wait_for_stamps
+from metadata_support import (fill_volume, get_status, has_problem, read_characters, require_status,
+                              wait_for_stamps)
 
 BLOCK_COUNT = 16
 
@@ -153,6 +154,34 @@ def test_old_disks_in_the_window_lose_writes_and_a_current_disk_reports_it(clust
     assert wait_until(lambda: cluster.run_json("volume", "show", "v")["data_loss"],
                       30), describe_outcome(cluster, chain)
     assert read_first_character(cluster) == "A"
+
+
+@pytest.mark.parametrize("decision", ["confirm", "salvage"])
+def test_skipped_replica_with_lost_writes_is_preserved_for_the_operator(cluster, decision):
+    """The two other members run on images from the window, so nothing shows that they lack "B"."""
+    *old_members, skipped_member = chain = write_two_versions(cluster, has_config_outage=True)
+    cluster.kill(*chain, "gateway-1", "gateway-2")
+    for server in old_members:
+        restore_old_image(cluster, server)
+    cluster.start(*CONFIG_NODES, *old_members, "gateway-1", "gateway-2")
+    wait_for_advice(cluster, f"server skip {skipped_member}")
+    cluster.run_command("server", "skip", skipped_member)
+    assert read_characters(cluster, "v") == "A" * BLOCK_COUNT
+    fill_volume(cluster, "v", "C")
+
+    cluster.start(skipped_member)
+    require_status(cluster, lambda status: has_problem(status, "replica_preserved"),
+                   "the replica is preserved")
+    assert read_characters(cluster, "v") == "C" * BLOCK_COUNT
+    assert not cluster.try_command("volume", "salvage", "v", "--server", old_members[0])
+    if decision == "confirm":
+        cluster.run_command("volume", "confirm", "v", old_members[0], "--accept-loss")
+    else:
+        cluster.run_command("volume", "salvage", "v", "--server", skipped_member, "--accept-loss",
+                            "--force")
+    assert cluster.wait_for_health(), cluster.explain_volume("v")
+    assert read_characters(cluster, "v") == ("C" if decision == "confirm" else "B") * BLOCK_COUNT
+    assert not has_problem(get_status(cluster), "replica_preserved")
 
 
 @pytest.mark.parametrize("are_disks_old", [True, False], ids=["old_disks", "control"])

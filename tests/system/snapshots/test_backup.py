@@ -11,7 +11,7 @@ import nbd
 import pytest
 
 from cluster import GIB, MIB, Cluster, run_program, wait_until
-from guest_files import start_file_writer, wait_for_writes
+from guest_files import boot_from_disk, install_system, start_file_writer, wait_for_writes
 from virtual_machine import VirtualMachine
 
 pytestmark = pytest.mark.host_environment
@@ -133,13 +133,14 @@ def test_dirty_bitmap_lists_writes_and_trims(cluster: Cluster) -> None:
         "qemu:dirty-bitmap:a": [BLOCK_SIZE, 1, tail_length, 0, BLOCK_SIZE, 1, tail_length, 0]}
 
 
-def test_file_system_of_running_guest_is_cloned_and_restored(
+def test_file_system_of_running_guest_is_cloned_booted_and_restored(
         make_cluster: Callable[..., Cluster], start_guest: Callable[..., VirtualMachine],
         work_directory: Path) -> None:
     cluster = make_cluster(servers=3, capacity="512M")
     machine = start_guest(cluster.create_volume("root", "64M"))
     start_file_writer(machine)
-    machine.run("head -c 1000000 /dev/urandom >/mnt/kept && md5sum /mnt/kept >/mnt/md5 && sync")
+    install_system(machine)
+    machine.run("head -c 1000000 /dev/urandom >/mnt/kept && (cd /mnt; md5sum kept >md5) && sync")
     full, increment, flat = (work_directory / f"{name}.qcow2" for name in ("mon", "tue", "flat"))
     cluster.run("snapshot", "create", "root@mon")
     cluster.run("snapshot", "export", "root@mon", full)
@@ -159,9 +160,11 @@ def test_file_system_of_running_guest_is_cloned_and_restored(
 
     cluster.run("volume", "clone", "root@tue", "copy")
     machine = start_guest(cluster.get_nbd_uri("copy"))
-    machine.run("mount -t ext4 /dev/vda /mnt && md5sum -c /mnt/md5 && echo new >/mnt/new")
-    machine.run("umount /mnt")
-    assert "recovery complete" in machine.run("dmesg")
+    boot_from_disk(machine)
+    machine.run("md5sum -c /md5 && echo new >/new && mount -o remount,ro /")
+    kernel_log = machine.run("dmesg")
+    assert "recovery complete" in kernel_log
+    assert "EXT4-fs error" not in kernel_log and "I/O error" not in kernel_log
     machine.quit()
     run_program("nbdcopy", cluster.get_nbd_uri("copy"), work_directory / "copy.img")
     run_program("/sbin/e2fsck", "-f", "-n", work_directory / "copy.img")

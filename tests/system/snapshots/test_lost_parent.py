@@ -43,6 +43,11 @@ def test_clone_of_salvaged_snapshot_gets_an_error(start_cluster, has_later_write
         cluster.run_command("server", "remove", server, "--force")
     cluster.start(former_member)
 
+    def is_loss_announced():
+        return "snapshot 'late'" in cluster.run_process("volume", "salvage", "v").stdout
+
+    require_condition(wait_until(is_loss_announced, 120), "the report does not name the snapshot")
+
     def try_salvage():
         result = cluster.run_process("volume", "salvage", "v", "--accept-loss", "--force")
         return "is salvaged" in result.stdout
@@ -56,6 +61,12 @@ def test_clone_of_salvaged_snapshot_gets_an_error(start_cluster, has_later_write
     assert failure.value.errnum == errno.EIO
     states = {entry["name"]: entry["state"] for entry in cluster.run_json("snapshot", "list", "v")}
     assert states == {"early": "available", **({"late": "lost"} if has_later_write else {})}
+    assert "lost snapshot 'late'" in cluster.run_process("snapshot", "list", "v").stderr
+    losses = {name: cluster.run_json("volume", "show", name)["data_loss"]
+              for name in ("v", "early", "late")}
+    assert "lost snapshot 'late'" in losses["v"]
+    assert "parent snapshot is lost" in losses["late"]
+    assert losses["early"] == ""
     assert not cluster.try_command("volume", "clone", "v@late", "other")
     assert not cluster.try_command("snapshot", "revert", "v@late")
     with pytest.raises(nbd.Error):

@@ -11,9 +11,10 @@ from cluster import extract_fixture, run_program, wait_until
 from ownership_support import wait_for_format_3
 from volume_contents import BLOCK_SIZE, VolumeContents
 
-RELEASE_COMMITS = ["f22f599", "c71fb81", "c874eb1"]
+RELEASE_COMMITS = ["f22f599", "c71fb81", "c874eb1", "f3d7ee4"]
 FORMAT_1_COMMIT = "f22f599"
 SPEC_KEYS = ["name", "id", "tenant", "size_bytes", "read_only", "iops_limit"]
+FORMAT_3_SPEC_KEYS = ["labels", "deletion_protection", "parent", "nvme_exports"]
 TENANT_KEYS = ["name", "quota_bytes", "provisioned_bytes", "volume_count", "credentials"]
 
 
@@ -46,6 +47,20 @@ def verify_volumes(cluster, volumes):
             contents.verify(handle)
 
 
+def verify_format_3_state(cluster, manifest):
+    """Checks the snapshots of "busy0", its clone, and the metadata that earlier formats lack."""
+    if "derived_contents" not in manifest:
+        return
+    for name, entry in manifest["derived_contents"].items():
+        with cluster.connect(name, "gateway-2") as handle:
+            VolumeContents(**entry).verify(handle)
+    assert [snapshot["name"] for snapshot in cluster.run_json("snapshot", "list", "busy0")] == [
+        "base", "degraded"]
+    assert (select_keys(cluster.run_json("volume", "list"), FORMAT_3_SPEC_KEYS)
+            == select_keys(manifest["volumes"], FORMAT_3_SPEC_KEYS))
+    assert cluster.run_json("token", "list") == manifest["tokens"]
+
+
 def verify_credentials(cluster, tls_directory, volumes):
     for identity, volume in [("valid", "idle"), ("certified", "frozen")]:
         handle = connect_with_tls(cluster, tls_directory, identity, volume)
@@ -74,6 +89,7 @@ def test_cluster_of_a_released_version_opens_whole(register_cluster, work_direct
     assert cluster.get_status()["recovery"]["zone_bandwidth"] == 32 << 10
     verify_volumes(cluster, volumes)  # At that bandwidth, replicas are still behind.
     verify_credentials(cluster, work_directory / "tls", volumes)
+    verify_format_3_state(cluster, manifest)
 
     for name in volumes.keys() - {"frozen"}:
         # The last writer of "migrated" used gateway-2, and that of the others gateway-1.
@@ -89,6 +105,7 @@ def test_cluster_of_a_released_version_opens_whole(register_cluster, work_direct
     cluster.kill()
     cluster.up()
     verify_volumes(cluster, volumes)
+    verify_format_3_state(cluster, manifest)
     cluster.wait_until_healthy()
     digests = defaultdict(list)
     for report in cluster.check_stores():

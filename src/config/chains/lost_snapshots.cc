@@ -1,0 +1,115 @@
+#include "config/chains/lost_snapshots.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/common/admin_operation.h"
+#include "wire/rollback.h"
+#include "wire/snapshot_loss.h"
+
+namespace catena::config {
+namespace {
+
+// Returns the index through which `log` has the records of the volume's last history.
+LogIndex get_last_common_index(const proto::Volume& volume,
+                               std::span<const Participant> participants,
+                               const Reconciliation& log) {
+  const auto source = std::ranges::find(participants, log.source, &Participant::server);
+  const proto::Rollback* rollback =
+      source == participants.end() || !source->report
+          ? nullptr
+          : find_discarding_rollback(get_log_position(source->report->status()),
+                                     volume.rollbacks());
+  return rollback == nullptr ? log.last_index
+                             : std::min<LogIndex>(log.last_index, rollback->last_index());
+}
+
+bool is_parent_lost(const MetadataState& metadata, const proto::VolumeSpec& spec) {
+  const proto::VolumeParent& parent = spec.parent();
+  const proto::VolumeRecord* record =
+      reads_parent(spec) ? metadata.find_volume(parent.volume_id()) : nullptr;
+  return record != nullptr &&
+         (is_snapshot_lost(record->volume(), parent.snapshot_id(), parent.snapshot_index()) ||
+          is_snapshot_lost(record->lost_snapshots().bounds(), parent.snapshot_id(),
+                           parent.snapshot_index()));
+}
+
+}  // namespace
+
+void record_snapshots(Catalog& catalog, VolumeId id, const proto::SnapshotTable& table) {
+  proto::SnapshotRecord snapshots;
+  for (const proto::Snapshot& snapshot : table.snapshots()) {
+    snapshots.add_indexes(snapshot.index());
+    snapshots.set_newest_name(snapshot.name());
+  }
+  if (snapshots.SerializeAsString() != catalog.get_volume(id).snapshots().SerializeAsString()) {
+    catalog.change_volume(id, VolumeWrite::kPrompt, [&](proto::VolumeRecord& record) {
+      *record.mutable_snapshots() = std::move(snapshots);
+    });
+  }
+}
+
+proto::LostSnapshots find_lost_snapshots(const Catalog& catalog, const proto::VolumeRecord& record,
+                                         std::span<const Participant> participants,
+                                         const Reconciliation& log, LogIndex first_gap_index) {
+  LogIndex first_index = get_last_common_index(record.volume(), participants, log) + 1;
+  if (first_gap_index != 0) {
+    first_index = std::min(first_index, first_gap_index);
+  }
+  proto::LostSnapshots lost;
+  lost.set_count(std::ranges::count_if(record.snapshots().indexes(),
+                                       [&](LogIndex index) { return index >= first_index; }));
+  lost.set_newest_name(record.snapshots().newest_name());
+  lost.set_time(static_cast<std::uint64_t>(catalog.options.get_unix_time()));
+  lost.mutable_bounds()->set_max_snapshot_id(catalog.get_cluster().last_volume_id());
+  lost.mutable_bounds()->set_first_lost_index(first_index);
+  return lost;
+}
+
+void record_lost_snapshots(proto::VolumeRecord& record, const proto::LostSnapshots& lost) {
+  if (lost.count() == 0) {
+    return;
+  }
+  count_probe("config.lost_snapshots_recorded");
+  spdlog::warn("volume {}: lost {}", record.volume().spec().name(), describe_lost_snapshots(lost));
+  *record.mutable_lost_snapshots() = lost;
+  auto& indexes = *record.mutable_snapshots()->mutable_indexes();
+  indexes.Truncate(indexes.size() - static_cast<int>(lost.count()));
+  record.mutable_snapshots()->clear_newest_name();
+}
+
+std::string describe_lost_snapshots(const proto::LostSnapshots& lost) {
+  if (lost.count() == 0) {
+    return {};
+  }
+  if (lost.newest_name().empty()) {
+    return lost.count() == 1 ? "the newest snapshot"
+                             : fmt::format("the {} newest snapshots", lost.count());
+  }
+  return lost.count() == 1 ? fmt::format("snapshot {}", quote_text(lost.newest_name()))
+                           : fmt::format("snapshot {} and the {} before it",
+                                         quote_text(lost.newest_name()), lost.count() - 1);
+}
+
+std::vector<std::string> list_snapshot_losses(const MetadataState& metadata, VolumeId id) {
+  const proto::VolumeRecord* record = metadata.find_volume(id);
+  if (record == nullptr) {
+    return {};
+  }
+  std::vector<std::string> losses;
+  if (const proto::LostSnapshots& lost = record->lost_snapshots(); lost.count() != 0) {
+    losses.push_back(fmt::format("the rollback at {:%F %T} UTC lost {}",
+                                 fmt::gmtime(static_cast<std::time_t>(lost.time())),
+                                 describe_lost_snapshots(lost)));
+  }
+  if (is_parent_lost(metadata, record->volume().spec())) {
+    losses.emplace_back("its parent snapshot is lost, so inherited blocks read as EIO");
+  }
+  return losses;
+}
+
+}  // namespace catena::config

@@ -40,3 +40,7 @@ It quadruples a server's memory, which would exhaust hosts that were sized for 0
 - **Writes still take 1.24 reads at 7 TB.** A merge rewrites the whole page, whose versions only the disk has. Sharing that among 20 writes needs 20 deferred entries for each of 10 million
   pages: 6.4 GB at 32 bytes, all of it in each checkpoint and in each restart. The bound on the restart, not the memory, limits them to 4 million. It needs a second level of the map on the disk.
 - **It fills only as pages are read.** Loading 10 million pages after a restart would read 42 GB beside the guests.
+
+## Removed
+
+The setting was a new feature, off by default and of no use to writes, and the next release only fixes bugs. Commit `c01738a9` has the code.

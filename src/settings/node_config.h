@@ -49,10 +49,6 @@ struct StorageSettings {
   // the file system fills. Turn it on for local clusters only (journal/design/local-clusters.md).
   bool sparse_file = false;
   std::uint64_t map_memory_bytes = 0;  // 0 follows the amount of data.
-  // Saves the page read of a 4 KiB read in a store that exceeds map_memory_bytes. Off because it
-  // takes 2 GiB for each TiB stored, and saves no write anything. Turn it on if guests read more
-  // than they write (journal/design/resident-map.md).
-  std::uint64_t resident_map_memory_bytes = 0;
   // Always forwards a record only once it is durable, which saves two of a lone write's six
   // messages. Off because a server does so by itself while its syncs are faster than the network.
   // Turn it on where CPU time limits a cluster with a fast network

@@ -48,8 +48,7 @@ Result<std::unique_ptr<Store>> open_or_format_store(UringLoop& loop, Disk& disk,
   const StoreIdentity identity{config.cluster_id, config.id};
   const StoreOptions options{
       .map_cache_pages = count_blocks(config.storage.map_memory_bytes),
-      .discards_free_space = config.storage.sparse_file || !config.storage.device.empty(),
-      .resident_map_bytes = config.storage.resident_map_memory_bytes};
+      .discards_free_space = config.storage.sparse_file || !config.storage.device.empty()};
   const auto open = [&] {
     return run_operation<std::unique_ptr<Store>>(
         loop, [&](auto completion) { open_store(loop, disk, identity, options, completion); });

@@ -146,32 +146,15 @@ void BlockReader::fetch_pages(const LayerLookup& lookup, Store::Completion<Value
 }
 
 void BlockReader::read(const Layers& layers, LogIndex view_index, Interval range,
-                       Store::Completion<ReadResult> completion, bool needs_versions) {
+                       Store::Completion<ReadResult> completion) {
   if (!require_success(check_view_exists(*layers, view_index), completion)) {
     return;
   }
   LayerLookup lookup;
   look_up_view(*layers, view_index, range, lookup);
-  if (lookup.needs_fetch && !needs_versions && range.end - range.begin == 1) {
-    // The lookup of one block stops at the map whose page is missing.
-    if (const auto block =
-            state_.cache.get_resident_map().find_block(*lookup.pages.back().map, range.begin)) {
-      count_probe("store.resident_block_read");
-      load_single_block(
-          *block, [=, this, completion = std::move(completion)](LoadedBlocks loaded) mutable {
-            if (loaded.damaged_indexes.empty()) {
-              completion(ReadResult{.blocks = std::move(loaded.blocks),
-                                    .disk_request_count = loaded.disk_request_count});
-            } else {
-              read(layers, view_index, range, std::move(completion), /*needs_versions=*/true);
-            }
-          });
-      return;
-    }
-  }
   if (lookup.needs_fetch) {
     fetch_pages(lookup, std::move(completion),
-                [=, this](auto done) { read(layers, view_index, range, std::move(done), true); });
+                [=, this](auto done) { read(layers, view_index, range, std::move(done)); });
     return;
   }
   ReadResult result = describe_range(lookup.entries, range, layers->get_layout().has_parent);

@@ -25,9 +25,9 @@ class BlockReader {
   BlockReader(StoreState& state, ErrorHandler error_handler)
       : state_(state), error_handler_(std::move(error_handler)) {}
 
-  // See Store. With `needs_versions`, a read does not use the ResidentMap.
+  // See Store.
   void read(const Layers& layers, LogIndex view_index, Interval range,
-            Store::Completion<ReadResult> completion, bool needs_versions = false);
+            Store::Completion<ReadResult> completion);
   void scan(const Layers& layers, const ScanRequest& request,
             Store::Completion<ScanResult> completion);
   void find_allocated(const Layers& layers, LogIndex view_index, Interval range,

@@ -81,9 +81,7 @@ class CrashRun {
         harness_(make_geometry(),
                  {1 + draw(12), static_cast<std::uint32_t>(8 + draw(24)), draw(3) * draw(8),
                   static_cast<std::uint32_t>(2U << (seed % 4))},
-                 seed) {
-    harness_.options.resident_map_bytes = seed % 3 == 0 ? kMiB : 0;
-  }
+                 seed) {}
 
   void run() {
     ASSERT_TRUE(harness_.format());
@@ -438,12 +436,11 @@ void run_crash_seeds(bool has_small_page_area, std::initializer_list<const char*
 }
 
 TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
-  run_crash_seeds(
-      false,
-      {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
-       "store.bulk_waited", "store.pages_joined", "store.tombstones_compacted",
-       "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved",
-       "store.checkpoint_increment", "store.pages_read_together", "store.resident_block_read"});
+  run_crash_seeds(false, {"store.checkpoint", "store.backlog", "store.torn_data",
+                          "store.inline_block_recovered", "store.bulk_waited", "store.pages_joined",
+                          "store.tombstones_compacted", "store.deferred_merge",
+                          "store.deferral_ended", "store.overlay_entry_saved",
+                          "store.checkpoint_increment", "store.pages_read_together"});
 }
 
 TEST(StoreCrashTest, RecoversWithMapPagesInTheDataArea) {

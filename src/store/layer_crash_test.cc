@@ -49,9 +49,7 @@ class LayerRun {
         random_(seed),
         log_(draw(2) * (LayerIndex::kChunkBlocks - 40), draw(3) == 0),
         primary_(make_geometry(Stress::kNone), make_options(), seed),
-        secondary_(make_geometry(stress), make_options(), seed) {
-    primary_.options.resident_map_bytes = seed % 3 == 0 ? kMiB : 0;
-  }
+        secondary_(make_geometry(stress), make_options(), seed) {}
 
   void run() {
     ASSERT_TRUE(primary_.format() && primary_.open() && secondary_.format() && secondary_.open());
@@ -635,13 +633,12 @@ void run_layer_seeds(Stress stress, std::initializer_list<const char*> expected_
 }
 
 TEST(LayerCrashTest, EveryViewEqualsTheLogAndDeletionFreesExactly) {
-  run_layer_seeds(
-      Stress::kNone,
-      {"store.entries_moved", "store.layer_merged", "store.layer_discarded",
-       "store.upper_entry_erased", "store.index_rebuilt", "store.index_without_memory",
-       "store.checkpoint", "store.checkpoint_increment", "store.torn_data", "store.deferred_merge",
-       "store.tombstones_compacted", "test.outdated_batch_refused",
-       "test.snapshot_deleted_during_read", "store.resident_block_read"});
+  run_layer_seeds(Stress::kNone,
+                  {"store.entries_moved", "store.layer_merged", "store.layer_discarded",
+                   "store.upper_entry_erased", "store.index_rebuilt", "store.index_without_memory",
+                   "store.checkpoint", "store.checkpoint_increment", "store.torn_data",
+                   "store.deferred_merge", "store.tombstones_compacted",
+                   "test.outdated_batch_refused", "test.snapshot_deleted_during_read"});
 }
 
 TEST(LayerCrashTest, DamagedLayersReadAsLostUntilTheyAreRepaired) {

@@ -38,7 +38,6 @@ struct StoreOptions {
   Duration merge_time_per_entry = 100us;
   // For devices and sparse files. A hole would make the next write to a filled file slower.
   bool discards_free_space = false;
-  std::uint64_t resident_map_bytes = 0;  // The most memory for the ResidentMap.
 };
 
 // In both functions `loop` and `disk` must outlive the operation and the store.

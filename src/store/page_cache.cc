@@ -41,12 +41,8 @@ std::optional<std::vector<MapEntry>> decode_page(const Buffer& block, const Page
 
 }  // namespace
 
-PageCache::PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count,
-                     std::uint64_t max_resident_bytes)
-    : io_(io),
-      geometry_(geometry),
-      max_page_count_(max_page_count),
-      resident_map_(max_resident_bytes) {}
+PageCache::PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count)
+    : io_(io), geometry_(geometry), max_page_count_(max_page_count) {}
 
 PageCache::~PageCache() {
   for (const auto& page : busy_) {
@@ -216,7 +212,6 @@ void PageCache::set_state(CachedPage& page, State state) {
 }
 
 void PageCache::add_page(BlockMap& map, Page page, State state) {
-  resident_map_.remove_page(page->second.stored.location);
   PageList& list = get_list(state);
   CachedPage& cached = *list.emplace_back(std::make_shared<CachedPage>());
   cached.state = state;
@@ -248,7 +243,6 @@ void PageCache::release_location(PageSummary& summary) {
   if (location == kNoLocation) {
     return;
   }
-  resident_map_.remove_page(location);
   const bool is_being_written =
       summary.cached != nullptr && summary.cached->state == State::kWriting;
   if (summary.write_generation == generation_ && !is_being_written) {
@@ -364,9 +358,7 @@ void PageCache::evict_clean_pages() {
     if (std::exchange(cached.is_referenced, false) || clean_.front().use_count() > 1) {
       set_state(cached, State::kClean);
     } else {
-      PageSummary& summary = cached.map->pages.at(cached.first_block);
-      summary.cached = nullptr;
-      resident_map_.add_page(summary.stored.location, cached.entries);
+      cached.map->pages.at(cached.first_block).cached = nullptr;
       clean_.pop_front();
     }
   }

@@ -10,7 +10,6 @@
 #include "store/allocator.h"
 #include "store/block_map.h"
 #include "store/geometry.h"
-#include "store/resident_map.h"
 #include "store/store_io.h"
 
 namespace catena {
@@ -33,8 +32,7 @@ class PageCache {
   };
   using Requests = absl::InlinedVector<Request, 1>;
 
-  PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count,
-            std::uint64_t max_resident_bytes);
+  PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count);
   PageCache(const PageCache&) = delete;
   PageCache& operator=(const PageCache&) = delete;
   ~PageCache();
@@ -47,7 +45,6 @@ class PageCache {
   // Returns the number of pages in all maps, cached or not.
   [[nodiscard]] std::uint64_t count_map_pages() const;
   [[nodiscard]] std::uint64_t get_page_count() const { return clean_.size() + dirty_.size(); }
-  [[nodiscard]] const ResidentMap& get_resident_map() const { return resident_map_; }
   void release_spare_memory() { runs_.release_spare_memory(); }
   // Ends recovery. The arguments hold the locations of all pages in the page and the data area.
   void start_allocating(ReferenceCounts used_locations, absl::btree_set<Location> borrowed_blocks);
@@ -111,7 +108,6 @@ class PageCache {
   std::uint64_t max_page_count_;
   std::uint64_t overlay_page_count_ = 0;
   LoadHandler load_handler_;
-  ResidentMap resident_map_;
   PageList clean_;
   PageList dirty_;  // Oldest first.
   PageList busy_;   // Loading or being written.

@@ -472,35 +472,6 @@ TEST(StoreTest, InstalledTombstoneFillsMoreGapsThanOneLogEntryHolds) {
   test.expect_clean(1000);
 }
 
-TEST(StoreTest, ResidentMapSavesThePageReadUntilThePageChanges) {
-  constexpr std::uint64_t kCount = 1500;
-  TestStore test(StoreGeometry::for_test(4000, 64),
-                 {.map_cache_pages = 1, .resident_map_bytes = kMiB});
-  for (std::uint64_t block = 0; block < kCount; block += 50) {
-    test.write({block, block + 50});
-  }
-  test.force_checkpoint();
-  const auto count_disk_reads = [&](const auto& get_version) {
-    const std::uint64_t first_count = test.disk->get_counters().read_count;
-    for (std::uint64_t step = 0; step < kCount; ++step) {
-      const Interval range{step * 211 % kCount, (step * 211 % kCount) + 1};
-      EXPECT_TRUE(
-          std::ranges::equal(test.read(kVolume, range).value().blocks.data.get_bytes(),
-                             make_test_blocks(range, get_version(range.begin)).data.get_bytes()));
-    }
-    return test.disk->get_counters().read_count - first_count;
-  };
-  EXPECT_EQ(count_disk_reads([](std::uint64_t block) { return (block / 50) + 1; }), kCount);
-
-  for (std::uint64_t block = 0; block < kCount; block += 50) {
-    test.write({block, block + 50});
-  }
-  const auto get_new_version = [](std::uint64_t block) { return ((kCount + block) / 50) + 1; };
-  count_disk_reads(get_new_version);
-  test.force_checkpoint();
-  EXPECT_EQ(count_disk_reads(get_new_version), kCount);
-}
-
 TEST(StoreTest, ScanReadsOnlyPagesWithRequestedVersions) {
   TestStore test;
   for (std::uint64_t block = 0; block < 2000; block += 50) {

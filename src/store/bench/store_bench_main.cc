@@ -220,8 +220,6 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--volumes", settings.volume_count)->check(CLI::Range(1, 500));
   app.add_option("--cache-pages", settings.options.map_cache_pages);
-  app.add_option("--resident-bytes", settings.options.resident_map_bytes)
-      ->transform(CLI::AsSizeValue(false));
   app.add_option("--inline-blocks", settings.options.max_inline_blocks);
   CLI::Option* skip_data =
       app.add_flag("--skip-data", settings.skips_data, "Write only metadata, to a sparse file");

@@ -184,7 +184,7 @@ TEST_F(FormatGateTest, RebuildRestoresTheFormatWhileANodeIsMissing) {
   cluster_->roll_back_metadata(backup);
   world_.run_for(5s);
   execute_request("rebuild {}");
-  EXPECT_EQ(cluster_->get_metadata().get_format(), Format::k3);
+  EXPECT_EQ(cluster_->get_metadata().get_format(), kMaxFormat);
 }
 
 }  // namespace

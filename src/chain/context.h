@@ -79,6 +79,7 @@ struct ChainContext {
   Lifetime lifetime;  // The store may outlive this object.
 
   [[nodiscard]] bool is_format_3_enabled() const { return zone_format >= Format::k3; }
+  [[nodiscard]] bool is_format_4_enabled() const { return zone_format >= Format::k4; }
 };
 
 }  // namespace catena

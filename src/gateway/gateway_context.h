@@ -41,6 +41,7 @@ struct GatewayContext {
   Format zone_format = client_store.load_zone_format();
 
   [[nodiscard]] bool is_format_3_enabled() const { return zone_format >= Format::k3; }
+  [[nodiscard]] bool is_format_4_enabled() const { return zone_format >= Format::k4; }
 };
 
 }  // namespace catena

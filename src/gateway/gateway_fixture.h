@@ -340,7 +340,7 @@ class GatewayFixture : public testing::Test {
   MemoryClientStore client_store_;
   proto::ClientIdentity identity_ = make_identity("vm");
   std::optional<Gateway> gateway_;
-  Format zone_format_ = Format::k3;
+  Format zone_format_ = kMaxFormat;
   std::uint64_t commit_index_ = 0;
   std::map<std::uint32_t, std::string> gateway_hosts_;
   bool answers_lookup_probes_ = true;  // The chain does so during find_volume.

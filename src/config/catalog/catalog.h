@@ -91,6 +91,7 @@ class Catalog {
   [[nodiscard]] Format get_format() const { return committer_.get_format(); }  // Maybe uncommitted.
   void raise_format(Format format) { committer_.raise_format(format); }
   [[nodiscard]] bool is_format_3_enabled() const { return committed.get_format() >= Format::k3; }
+  [[nodiscard]] bool is_format_4_enabled() const { return committed.get_format() >= Format::k4; }
 
   // Servers. In kRolledBack their changes are not committed.
 

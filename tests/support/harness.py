@@ -32,6 +32,15 @@ def require_condition(condition, message):
         raise SetupError(message)
 
 
+@contextlib.contextmanager
+def convert_setup_errors():
+    """Raises SetupError for a failed assertion of the shared fixtures."""
+    try:
+        yield
+    except AssertionError as error:
+        require_condition(False, f"a precondition failed: {error}")
+
+
 def wait_until(predicate, timeout, interval=0.2):
     """Returns whether `predicate` became true within `timeout`."""
     deadline = time.monotonic() + timeout

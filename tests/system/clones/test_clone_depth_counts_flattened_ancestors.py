@@ -1,0 +1,44 @@
+"""`volume clone` counts ancestors that a flattening has cut off.
+
+Promise: a clone is refused beyond 8 ancestors, and then "flatten the source and take a new
+snapshot" helps.
+
+What goes wrong: the operator follows that advice, and the flattened volume keeps an older snapshot.
+A clone with 2 ancestors is then refused with "the clone would have 10 ancestors".
+
+Cause: check_clone_depth (src/config/api/admin_snapshots.cc) tests `has_parent` only for the
+snapshot that is cloned. For its ancestors it tests the volume's spec, which names the parent for
+as long as any snapshot from before the flattening exists.
+"""
+import time
+
+import pytest
+
+from clone_support import create_parent
+from harness import HEAL_TIMEOUT, require_condition, wait_until
+
+MAX_ANCESTOR_COUNT = 8
+DETACHMENT_SECONDS = 3
+
+
+@pytest.mark.open_bug("old_snapshot")
+@pytest.mark.parametrize("keeps_old_snapshot", [True, False], ids=["old_snapshot", "control"])
+def test_clone_with_two_ancestors_is_accepted(cluster, keeps_old_snapshot):
+    create_parent(cluster)
+    volume = "parent"
+    for depth in range(1, MAX_ANCESTOR_COUNT + 1):
+        cluster.run_command("volume", "clone", f"{volume}@base", f"level{depth}")
+        volume = f"level{depth}"
+        cluster.run_command("snapshot", "create", f"{volume}@base")
+    if not keeps_old_snapshot:
+        cluster.run_command("snapshot", "delete", f"{volume}@base")
+    cluster.run_command("volume", "flatten", volume)
+    require_condition(
+        wait_until(lambda: cluster.run_json("volume", "show", volume)["used_bytes"], HEAL_TIMEOUT),
+        "the flattening has copied nothing")
+    time.sleep(DETACHMENT_SECONDS)
+    cluster.run_command("snapshot", "create", f"{volume}@flat")
+    cluster.run_command("volume", "clone", f"{volume}@flat", "child")
+    cluster.run_command("snapshot", "create", "child@base")
+
+    assert cluster.run_process("volume", "clone", "child@base", "grandchild").stderr == ""

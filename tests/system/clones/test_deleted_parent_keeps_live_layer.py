@@ -1,0 +1,46 @@
+"""A deleted parent keeps the data after its last snapshot for as long as a clone exists.
+
+Promise: a deletion frees all but the snapshots that clones read.
+
+What goes wrong: the parent's head is cut off from the other members when the volume is deleted.
+The command succeeds. The blocks that nobody can read stay on three servers, also after a restart
+of the cluster, and no quota counts them.
+
+Cause: the cleanup planner (src/config/snapshots/snapshot_cleanup.cc) sets `has_reverted` when it
+plans the revert that frees them. The chain change drops that record, the planner skips the revert
+in the next epoch, and `advance_cleanup` has no condition that starts another job.
+"""
+import os
+
+import pytest
+
+from cluster import MIB
+from harness import BLOCK_SIZE, make_block, require_condition, wait_until
+from packet_filter import end_partition, list_hosts, start_partition
+from volume_support import write_volume
+
+
+def get_parent_bytes(cluster):
+    (parent,) = cluster.run_json("volume", "list", "--search", "+deleted")
+    return parent["used_bytes"]
+
+
+@pytest.mark.open_bug("cut_off_head")
+@pytest.mark.parametrize("is_head_cut_off", [True, False], ids=["cut_off_head", "control"])
+def test_deletion_frees_the_live_layer(cluster, is_head_cut_off):
+    cluster.run_command("volume", "create", "base", "--size", "32M")
+    write_volume(cluster, "base", make_block("P"))
+    cluster.run_command("snapshot", "create", "base@s")
+    cluster.run_command("volume", "clone", "base@s", "c")
+    write_volume(cluster, "base", os.urandom(16 * MIB), MIB // BLOCK_SIZE)
+    require_condition(
+        wait_until(lambda: not cluster.run_json("volume", "show", "base").get("owner"), 10),
+        "the writer still owns the volume")
+    head, *other_members = cluster.get_chain("base")
+    if is_head_cut_off:
+        start_partition(list_hosts(cluster, head), list_hosts(cluster, *other_members))
+    cluster.run_command("volume", "delete", "base")
+    end_partition()
+    require_condition(cluster.wait_for_health(), "not healthy after the partition")
+    assert wait_until(lambda: get_parent_bytes(cluster) < MIB, 25), (
+        cluster.run_command("server", "list"))

@@ -1,0 +1,40 @@
+"""Promises (docs/nbd.md): any client may read, a held write gets EPERM after 60 s, and a client may
+stop reading its replies for as long as it likes.
+
+The owner has over 8 MiB of reads in flight, calls nbd_aio_disconnect, and is paused before it has
+read the replies. From then on the first read of every new client, on any gateway, hangs without
+limit.
+
+Cause: libnbd shuts down its sending side, so POLLRDHUP is set, while NBD_CMD_DISC waits unread
+behind the unsent replies. ClientTable::check_owner answers ENDING for as long as that lasts.
+OwnerMonitor::take_verdict waits for an ending owner without a timeout, because each answer restarts
+kAccessTimeout.
+"""
+import time
+
+import nbd
+import pytest
+
+from harness import make_block
+from ownership_support import get_socket_uri
+
+MIB = 1 << 20
+READ_TIMEOUT = 70
+
+
+@pytest.mark.open_bug("disconnecting")
+@pytest.mark.parametrize("is_disconnecting", [True, False], ids=["disconnecting", "control"])
+def test_new_client_reads_beside_a_paused_owner(cluster, is_disconnecting):
+    cluster.run_command("volume", "create", "v", "--size", "32M")
+    owner = nbd.NBD()
+    owner.connect_uri(get_socket_uri(cluster))
+    owner.pwrite(make_block("A"), 0)
+    buffers = [nbd.Buffer(MIB) for _ in range(32)]
+    for index, buffer in enumerate(buffers):
+        owner.aio_pread(buffer, index * MIB)
+    if is_disconnecting:
+        owner.aio_disconnect(0)
+    time.sleep(1)  # The handle is not polled any more.
+
+    reader = cluster.start_vm("v", "gateway-2")
+    assert reader.read_character(READ_TIMEOUT) == "A", f"no reply within {READ_TIMEOUT} s"

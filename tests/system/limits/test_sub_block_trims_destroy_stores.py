@@ -1,0 +1,86 @@
+"""Trims of 512 bytes above a snapshot fail the stores of a volume, and they never open again.
+
+Promise: an acknowledged write survives, other volumes are unaffected, and docs/architecture.md
+("trims get ENOSPC once they exceed their share of the map").
+
+One guest trims single sectors of unwritten blocks of a volume that has a snapshot. Each trim leaves
+a tombstone that cannot merge. The map pages take the whole data area, each store fails with "block
+map area ... is full, and so is the data area", and every later start exits with that error. That
+happens to two or all three servers of the chain, so their other volumes lose these copies.
+
+Cause: the gateway sends a trim of less than a block as a write of zeroes. For a hole,
+`merge_into_block` returns no data, so `Sequencer::try_append_write` (src/chain/sequencer.cc)
+appends a tombstone. Only `try_append_trim` checks `refuses_trims`, and a record without data needs
+neither free space nor credit. A store that has reached that state fails again in
+`DiskStore::provide_page_locations` while it replays its log.
+"""
+import os
+import subprocess
+import time
+
+import pytest
+
+from harness import BLOCK_SIZE, SetupError
+
+SERVERS = ["storage-1", "storage-2", "storage-3"]
+BYSTANDER_BLOCKS = 768  # 3 MiB, on servers of 4 MiB.
+TRIM_COUNT = 550_000
+TRIM_TIMEOUT = 150
+
+
+def find_store_failures(cluster):
+    return [line for path in sorted(cluster.directory.glob("logs/storage-*.log"))
+            for line in path.read_text().splitlines() if "block map area" in line]
+
+
+def run_trims(cluster, volume, trim_size):
+    """Sends TRIM_COUNT trims at random offsets, or stops when two stores have failed."""
+    process = subprocess.Popen(
+        ["fio", "--name=trim", "--thread", "--ioengine=nbd", f"--uri={cluster.get_nbd_uri(volume)}",
+         "--rw=randtrim", f"--bs={trim_size}", "--iodepth=128", "--size=100G", "--norandommap",
+         f"--number_ios={TRIM_COUNT}", "--continue_on_error=all"],
+        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        for _ in range(TRIM_TIMEOUT):
+            try:
+                process.wait(1)
+                return
+            except subprocess.TimeoutExpired:
+                if len(find_store_failures(cluster)) >= 2:  # The chain cannot continue.
+                    time.sleep(2)
+                    return
+        raise SetupError(f"fio ran for over {TRIM_TIMEOUT} s")
+    finally:
+        process.kill()
+        process.wait()
+
+
+@pytest.mark.open_bug("trigger")
+@pytest.mark.parametrize("has_snapshot, trim_size", [(False, 512), (True, BLOCK_SIZE), (True, 512)],
+                         ids=["control_without_snapshot", "control_whole_blocks", "trigger"])
+def test_other_volume_survives_trims(start_cluster, has_snapshot, trim_size):
+    cluster = start_cluster(capacity="4M")
+    cluster.run_command("volume", "create", "bystander", "--size", "16M")
+    cluster.run_command("volume", "create", "v", "--size", "100G")
+    expected_content = os.urandom(BYSTANDER_BLOCKS * BLOCK_SIZE)
+    bystander = cluster.connect_client("bystander")
+    bystander.write_data(expected_content, 0)
+    if has_snapshot:
+        cluster.run_command("snapshot", "create", "v@s")
+
+    run_trims(cluster, "v", trim_size)
+
+    # `status` recommends a restart for a failed store.
+    errors = {}
+    cluster.kill(*SERVERS)
+    for server in SERVERS:
+        for _ in range(3):
+            result = cluster.run_process("dev", "start", "--dir", cluster.directory, server)
+            if result.returncode == 0:
+                break
+        else:
+            errors[server] = result.stderr
+    is_content_correct = bystander.read_data(0, BYSTANDER_BLOCKS) == expected_content
+    assert (errors, is_content_correct) == ({}, True), (
+        f"{len(errors)} stores do not open: errors={errors} {is_content_correct=}")
+    assert find_store_failures(cluster) == []

@@ -1,0 +1,98 @@
+"""Once trims above a snapshot have used up their share of the map, no replica can catch up.
+
+Promise: three copies after the fault has healed, with a block that is damaged on every copy, the
+rest of the volume works and `snapshot delete` needs no free space.
+
+A guest trims scattered blocks above a snapshot until it gets the documented ENOSPC. The servers
+are two thirds empty. Then:
+
+- one_restart: a member that misses one write never becomes full again.
+- lost_block: one block that is damaged on every copy stops all writes for good, and also
+  `snapshot delete`, which would free the map.
+
+Cause: full members accept trims until `MapUpdater::has_space` (src/store/map_updater.cc) is false.
+`ReplicaLog::is_map_full` (src/chain/replica_log.h) uses the same limit for a replica with a gap or
+a damaged block, which then takes no backfill batch (`GrantedTask::install`) and no record of any
+kind (`ChainMember::handle_progress`), although it holds no more tombstones than the full members.
+"""
+import errno
+import os
+import time
+
+import nbd
+import pytest
+
+from harness import BLOCK_SIZE, IO_TIMEOUT, make_block, require_condition
+
+BATCH_SIZE = 128
+CONTROL_TRIM_COUNT = 80_000  # The limit of a server of 8 MiB is about 110,000.
+MAX_TRIM_COUNT = 200_000
+RECOVERY_TIMEOUT = 45
+MARKED_BLOCK = b"MARK" * (BLOCK_SIZE // 4)
+
+
+def trim_blocks(client, trim_count):
+    """Trims every second block. Returns False at the first ENOSPC."""
+    for first_index in range(0, trim_count, BATCH_SIZE):
+        cookies = [client.handle.aio_trim(BLOCK_SIZE, (100 + 2 * index) * BLOCK_SIZE)
+                   for index in range(first_index, first_index + BATCH_SIZE)]
+        is_refused = False
+        for cookie in cookies:
+            try:
+                require_condition(client.wait_for_reply(cookie, IO_TIMEOUT), "a trim has no reply")
+            except nbd.Error as error:
+                require_condition(error.errnum == errno.ENOSPC, f"unexpected error={error}")
+                is_refused = True
+        if is_refused:
+            return False
+    return True
+
+
+def try_write(client, character, timeout):
+    return client.wait_for_reply(client.start_write(make_block(character), 1), timeout)
+
+
+def damage_marked_block(store_path):
+    with open(store_path, "r+b", buffering=0) as store:
+        offset = store.read().rfind(MARKED_BLOCK)
+        require_condition(offset > 0, f"{store_path} does not contain the block")
+        os.pwrite(store.fileno(), b"flip", offset + 64)
+
+
+@pytest.fixture(params=[False, True], ids=["control", "trigger"])
+def trimmed_volume(request, start_cluster):
+    cluster = start_cluster(capacity="8M")
+    cluster.run_command("volume", "create", "v", "--size", "100G")
+    client = cluster.connect_client("v")
+    client.write_data(MARKED_BLOCK, 0)
+    cluster.run_command("snapshot", "create", "v@s")
+    is_accepted = trim_blocks(client, MAX_TRIM_COUNT if request.param else CONTROL_TRIM_COUNT)
+    require_condition(is_accepted != request.param, f"trims ended with is_accepted={is_accepted}")
+    require_condition(cluster.wait_for_health(), "not healthy after the trims")
+    return cluster, client
+
+
+def describe_cluster(cluster):
+    return cluster.run_process("status").stdout + cluster.explain_volume("v")
+
+
+@pytest.mark.open_bug("trigger")
+def test_one_restart(trimmed_volume):
+    cluster, client = trimmed_volume
+    cluster.kill("storage-3")
+    client.write_blocks("A", 1, 1)
+    cluster.start("storage-3")
+    assert cluster.wait_for_health(RECOVERY_TIMEOUT), describe_cluster(cluster)
+
+
+@pytest.mark.open_bug("trigger")
+def test_lost_block(trimmed_volume):
+    cluster, client = trimmed_volume
+    time.sleep(1)
+    for server in cluster.get_chain("v"):
+        damage_marked_block(cluster.get_store_path(server))
+    require_condition(client.read_data(0) is None, "the damaged block is readable")
+    is_written = try_write(client, "A", IO_TIMEOUT)
+    deletion = cluster.run_process("snapshot", "delete", "v@s")
+    assert is_written and deletion.returncode == 0, (
+        f"is_written={is_written} {deletion.stderr}{describe_cluster(cluster)}")

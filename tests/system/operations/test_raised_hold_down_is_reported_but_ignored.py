@@ -1,0 +1,42 @@
+"""`recovery set` changes delays at run time, and `status` says when new copies start.
+
+The runbook (CatenaCorrelatedFault) says to raise the delay if a repair takes longer. If the delay
+has just expired, the command succeeds and `status` prints "new copies start in 59m", but the server
+stays overdue, and its volumes are copied at once.
+
+Cause: `is_overdue` is latched in src/recovery/hold_down.cc:79 and is not evaluated again when the
+setting changes, whereas src/config/status/server_problems.cc:78 reports `get_replacement_time`,
+which uses the new delay.
+"""
+import time
+
+import pytest
+
+from harness import require_condition, wait_until
+from metadata_support import fill_volume, get_status, require_status
+
+OBSERVATION_SECONDS = 10
+
+
+@pytest.mark.open_bug("expired")
+@pytest.mark.parametrize("has_expired", [False, True], ids=["control_before_expiry", "expired"])
+def test_no_copy_starts_before_the_reported_time(start_cluster, has_expired):
+    delay = "2s" if has_expired else "1m"
+    cluster = start_cluster(server_count=4, settings=[f"recovery.replace_delay={delay}"])
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    fill_volume(cluster, "v", "A")
+    require_condition(cluster.wait_for_health(), "not healthy before the fault")
+    # The pause stands for the queue of a large zone, in which most copies have not started yet.
+    cluster.run_command("recovery", "pause")
+    cluster.kill(cluster.get_chain("v")[1])
+    require_status(cluster, lambda status: status["servers"]["unreachable"] == 1, "an outage")
+    time.sleep(4)
+    cluster.run_command("recovery", "set", "recovery.replace_delay", "1h")
+    time.sleep(1)
+    require_condition(get_status(cluster)["recovery"]["new_copies_started"] == 0, "a copy started")
+
+    report = cluster.run_process("status").stdout
+    cluster.run_command("recovery", "resume")
+    has_started = wait_until(lambda: get_status(cluster)["recovery"]["new_copies_started"] > 0,
+                             OBSERVATION_SECONDS)
+    assert not (has_started and "new copies start in 59m" in report), report

@@ -1,0 +1,37 @@
+"""Promise (docs/nbd.md, Ownership): a killed machine restarts at once, and an owner is released
+when it exits.
+
+A VM on `gateway.nbd_address` is killed while its writes wait for the volume's bandwidth limit. Its
+successor, which starts after the process has exited, gets EPERM for every write: the dead VM's
+waiting writes run after the successor's first read, and outdate it.
+
+Cause: the gateway has stopped reading the socket, so the FIN waits behind unread requests and
+POLLRDHUP is not set. ClientTable::check_owner looks only at the socket while there is one, and
+answers ALIVE for a process that no longer exists, so the successor's ACCESS does not wait.
+"""
+import time
+
+import pytest
+
+from harness import require_condition
+from ownership_support import create_volume, get_arguments, start_writer
+
+
+@pytest.mark.open_bug("tcp-gateway-1", "tcp-gateway-2")
+@pytest.mark.parametrize("gateway", ["gateway-1", "gateway-2"])
+@pytest.mark.parametrize("listener", ["tcp", "unix"], ids=["tcp", "control"])
+def test_successor_of_a_killed_vm_writes(cluster, listener, gateway):
+    create_volume(cluster)
+    cluster.run_command("volume", "update", "v", "--bandwidth-limit", "512K", "--burst-seconds", 0)
+    arguments = get_arguments(cluster, gateway=gateway)
+    machine = start_writer(cluster, "A", listener)
+    for index in range(8):
+        require_condition(machine.send_command(f"aio_write -P 1 {2 * index}M 2M")
+                          and machine.wait_for_prompt(1), machine.output)
+    time.sleep(0.5)
+    machine.process.kill()
+    machine.process.wait()
+
+    successor = cluster.start_qemu(arguments)
+    require_condition(successor.read_character() is not None, successor.output)
+    assert successor.try_write("N"), successor.output

@@ -1,0 +1,39 @@
+"""A gateway's `clients` file from earlier in the same boot lets an outdated machine write.
+
+Promise: a client that may have read what another has overwritten gets EPERM.
+
+What goes wrong: the file is restored from a copy that predates a machine, while the volume has
+moved to a second machine. The first one reconnects, counts as new, and overwrites its successor's
+block. With the current file, or with none, it is refused.
+
+Cause: the gateway (src/gateway_process/client_log.cc) takes any intact file of the current boot
+for complete, and has no counter outside the file to compare it with.
+"""
+import pytest
+
+from disk_support import copy_file
+from harness import HELD_REQUEST_TIMEOUT
+from volume_support import read_first_character
+
+
+@pytest.mark.open_bug("restored")
+@pytest.mark.parametrize("file_state", ["restored", "control_current", "control_absent"])
+def test_outdated_machine_cannot_write(cluster, file_state):
+    cluster.run_command("volume", "create", "v", "--size", "1M")
+    path = cluster.directory / "data" / "gateway-1" / "clients"
+    copy_file(path, cluster.directory / "old-clients")
+    outdated_machine = cluster.start_vm("v", "gateway-1")
+    outdated_machine.write_block("A")
+    cluster.kill("gateway-1")
+    cluster.run_command("volume", "attach", "v", "gateway-2")
+    successor = cluster.start_vm("v", "gateway-2")
+    successor.write_block("B")
+    successor.quit_process()
+    if file_state == "restored":
+        copy_file(cluster.directory / "old-clients", path)
+    elif file_state == "control_absent":
+        path.unlink()
+    cluster.start("gateway-1")
+
+    has_written = outdated_machine.try_write("C", 2 * HELD_REQUEST_TIMEOUT)
+    assert (has_written, read_first_character(cluster, "v")) == (False, "B")

@@ -1,0 +1,45 @@
+"""A new config leader leaves the snapshots of unreachable volumes out of a tenant's quota.
+
+Promise (docs/snapshots.md, Space and quota): a quota limits the sizes of a tenant's volumes plus
+the data of their snapshots, and is checked when a volume is created.
+
+What goes wrong: a tenant's volume and its snapshot fill the quota. The volume's servers are down,
+and the leader changes. `volume create` now succeeds, and the tenant stays above its quota.
+
+Cause: `TenantState::snapshot_bytes` exists only in the leader's memory, and is summed from the
+members' reports (`Catalog::update_snapshot_summary` in src/config/catalog/snapshot_index.cc).
+`check_quota` takes a summary that has not arrived for 0 bytes.
+"""
+import pytest
+
+from cluster import MIB
+from harness import BLOCK_SIZE, require_condition, wait_until
+from metadata_support import require_server_count
+from tenant_support import create_tenant_client, get_tenant
+from volume_support import fill_blocks, list_volumes
+
+VOLUME_SIZE = 8 * MIB
+
+
+@pytest.mark.open_bug("leader_restart")
+@pytest.mark.parametrize("restarts_leader", [True, False], ids=["leader_restart", "control"])
+def test_creation_above_the_quota_is_refused(start_cluster, restarts_leader):
+    cluster = start_cluster(6)
+    tenant = create_tenant_client(cluster, "acme", "--quota", 2 * VOLUME_SIZE)
+    tenant.run_command("volume", "create", "acme.v", "--size", VOLUME_SIZE)
+    fill_blocks(cluster, "acme.v", "A", VOLUME_SIZE // BLOCK_SIZE)
+    require_condition(
+        wait_until(lambda: list_volumes(cluster)["acme.v"]["used_bytes"] == VOLUME_SIZE, 30),
+        "the leader does not know the used space")
+    tenant.run_command("snapshot", "create", "acme.v@s")
+    require_condition(get_tenant(cluster, "acme")["snapshot_bytes"] == VOLUME_SIZE,
+                      "the snapshot does not fill the quota")
+
+    cluster.kill(*cluster.get_chain("acme.v"))
+    if restarts_leader:
+        leader = cluster.get_status()["config"]["leader"]
+        cluster.stop(leader)
+        cluster.start(leader)
+    require_server_count(cluster, 3)
+
+    assert not tenant.try_command("volume", "create", "acme.w", "--size", VOLUME_SIZE)

@@ -116,6 +116,8 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {ErrorCode::kCorruption, 500, "corruption"},
     {ErrorCode::kUnavailable, 503, "unavailable"},
     {ErrorCode::kTimeout, 504, "timeout"},
+    {ErrorCode::kPending, 504, "pending"},
+    {ErrorCode::kOutcomeUnknown, 504, "outcome_unknown"},
     {ErrorCode::kNoSpace, 507, "no_space"},
 });
 

@@ -24,6 +24,8 @@ enum class ErrorCode : std::uint8_t {
   kCorruption,
   kIo,
   kIdRequired,  // The request names an object only by a name that has been reused.
+  kPending,     // The request is committed, and completes without a repetition once a fault ends.
+  kOutcomeUnknown,  // As kTimeout, or it has taken effect in part, but a repetition fails alike.
 };
 
 struct Error {
@@ -40,6 +42,12 @@ template <typename Value>
 bool is_retryable(const Result<Value>& result) {
   return !result && (result.error().code == ErrorCode::kUnavailable ||
                      result.error().code == ErrorCode::kTimeout);
+}
+
+// Returns false if the request that failed with `error` has had no effect, and will have none.
+inline bool may_have_effect(const Error& error) {
+  return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kPending ||
+         error.code == ErrorCode::kOutcomeUnknown;
 }
 
 template <typename... Arguments>

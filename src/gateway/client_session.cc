@@ -74,8 +74,8 @@ void ClientSession::advance() {
     }
   }
   if (is_awaiting_handover() && (!is_attached() || volume_.is_deleted())) {
-    for (HandoverCallback& callback : std::exchange(handover_callbacks_, {})) {
-      callback(make_error(ErrorCode::kNotFound, "its newest client has just left"));
+    for (PendingHandover& handover : std::exchange(handovers_, {})) {
+      handover.callback(make_error(ErrorCode::kNotFound, "its newest client has just left"));
     }
   }
   if (volume_.is_deleted()) {
@@ -211,6 +211,10 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
       record.set_first_access_index(reply.commit_index());
       break;
     case OwnershipRequest::QUERY:
+      refuse_outdated_handovers(reply.table_version());
+      if (!is_awaiting_handover()) {
+        return;
+      }
       record.set_handover_index(reply.commit_index());
       break;
     default:
@@ -224,10 +228,10 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
   save_record();
   if (reply.operation() == OwnershipRequest::QUERY) {
     retry_timer_.cancel();
-    add_open_callback([callbacks = std::exchange(handover_callbacks_, {}),
+    add_open_callback([handovers = std::exchange(handovers_, {}),
                        description = record.identity().description()]() mutable {
-      for (HandoverCallback& callback : callbacks) {
-        callback(description);
+      for (PendingHandover& handover : handovers) {
+        handover.callback(description);
       }
     });
   }
@@ -337,8 +341,21 @@ void ClientSession::end_hold() {
   }
 }
 
-void ClientSession::request_handover(HandoverCallback callback) {
-  handover_callbacks_.push_back(std::move(callback));
+void ClientSession::request_handover(std::optional<std::uint64_t> owner_version,
+                                     HandoverCallback callback) {
+  handovers_.push_back({owner_version, std::move(callback)});
+}
+
+void ClientSession::refuse_outdated_handovers(std::uint64_t owner_version) {
+  for (PendingHandover& handover : std::exchange(handovers_, {})) {
+    if (handover.owner_version.value_or(owner_version) == owner_version) {
+      handovers_.push_back(std::move(handover));
+    } else {
+      count_probe("gateway.outdated_handover_refused");
+      handover.callback(
+          make_error(ErrorCode::kFailedPrecondition, "its owner has changed since the command"));
+    }
+  }
 }
 
 void ClientSession::mark_rolled_back() {

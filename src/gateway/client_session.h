@@ -33,7 +33,8 @@ class ClientSession {
     // Returns the writer's process and host, for a message.
     virtual std::string describe_writer(const proto::Writer& writer) = 0;
   };
-  // Receives the description of the client that has got the handover.
+  // Receives the description of the client that has got the handover, or kFailedPrecondition if the
+  // owner table no longer has the expected version.
   using HandoverCallback = std::move_only_function<void(Result<std::string>)>;
 
   ClientSession(GatewayContext& context, const proto::Volume& volume, Handler& handler,
@@ -50,7 +51,7 @@ class ClientSession {
   void save_record();
   // Runs `callback` in a later call of advance, once is_open or the volume is deleted.
   void add_open_callback(Callback callback);
-  void request_handover(HandoverCallback callback);
+  void request_handover(std::optional<std::uint64_t> owner_version, HandoverCallback callback);
   // From now on the client neither reads nor writes.
   void mark_rolled_back();
   // For a rolled-back client whose number the chain has given to another, which it must not
@@ -70,7 +71,7 @@ class ClientSession {
   [[nodiscard]] bool can_read(const GuestRequest& request) const;
   [[nodiscard]] bool can_write() const { return !write_window.is_suspended(); }
   // No write may be sent meanwhile.
-  [[nodiscard]] bool is_awaiting_handover() const { return !handover_callbacks_.empty(); }
+  [[nodiscard]] bool is_awaiting_handover() const { return !handovers_.empty(); }
   // Returns whether its writes wait for another client's release.
   [[nodiscard]] bool is_held() const { return held_time_.has_value(); }
   // Returns since when an open callback has waited, or TimePoint::max().
@@ -101,6 +102,13 @@ class ClientSession {
   Timer process_timer;
 
  private:
+  struct PendingHandover {
+    std::optional<std::uint64_t> owner_version;  // See proto::Handover.
+    HandoverCallback callback;
+  };
+
+  // Fails those that expect another version than `owner_version`.
+  void refuse_outdated_handovers(std::uint64_t owner_version);
   [[nodiscard]] bool is_attached() const {
     return record.state() == proto::ClientRecord::ATTACHED && !record.is_rolled_back();
   }
@@ -139,7 +147,7 @@ class ClientSession {
   Duration held_duration_{};            // Without the time in which the chain did not serve.
   bool has_awaited_host_ = false;
   std::string refusal_cause_;
-  std::vector<HandoverCallback> handover_callbacks_;
+  std::vector<PendingHandover> handovers_;
   Lifetime lifetime_;
 };
 

@@ -379,17 +379,20 @@ void Gateway::handle_owner_query(NodeId sender, proto::OwnerQuery query) {
 
 void Gateway::handle_handover(NodeId leader, proto::Handover handover) {
   VolumeClient* client = find_client(handover.volume_id());
+  const auto owner_version =
+      handover.has_owner_version() ? std::optional(handover.owner_version()) : std::nullopt;
   auto send_reply = [&transport = context_.transport, leader,
                      reply = std::move(handover)](const Result<std::string>& description) mutable {
     if (description) {
       reply.set_client(*description);
     } else {
       reply.set_error(description.error().message);
+      reply.set_has_owner_changed(description.error().code == ErrorCode::kFailedPrecondition);
     }
     send_protobuf(transport, leader, Lane::kBulk, MessageType::kHandoverReply, reply);
   };
   if (client != nullptr) {
-    client->start_handover(std::move(send_reply));
+    client->start_handover(owner_version, std::move(send_reply));
   }
 }
 

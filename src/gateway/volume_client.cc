@@ -646,9 +646,10 @@ void VolumeClient::handle_owner_query(NodeId sender, proto::OwnerQuery query) {
   dispatch_requests();
 }
 
-void VolumeClient::start_handover(ClientSession::HandoverCallback callback) {
+void VolumeClient::start_handover(std::optional<std::uint64_t> owner_version,
+                                  ClientSession::HandoverCallback callback) {
   if (ClientSession* session = clients_.find_newest_client()) {
-    session->request_handover(std::move(callback));
+    session->request_handover(owner_version, std::move(callback));
   } else {
     callback(make_error(ErrorCode::kNotFound, "it has no client of this volume"));
   }

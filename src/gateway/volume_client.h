@@ -50,7 +50,8 @@ class VolumeClient final : private ClientSession::Handler {
   void handle_session_reply(const SessionReply& reply);
   void handle_owner_query(NodeId sender, proto::OwnerQuery query);
   // Lets the next write of the newest client acquire the volume, whoever owns it.
-  void start_handover(ClientSession::HandoverCallback callback);
+  void start_handover(std::optional<std::uint64_t> owner_version,
+                      ClientSession::HandoverCallback callback);
   // Keeps a connection to each member while a client may own the volume, because the head cannot
   // connect to a gateway to ask about its owner.
   void connect_to_members(ConnectionKeeper& keeper);

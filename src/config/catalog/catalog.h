@@ -77,6 +77,7 @@ class Catalog {
   void mark_rolled_back();
   // See Committer for these.
   void call_after_commit(Callback callback) { committer_.call_after_commit(std::move(callback)); }
+  void run_step(absl::FunctionRef<void()> step) { committer_.run_step(step); }
   bool renew_authority() { return committer_.renew_authority(); }
   std::uint64_t allocate_revision() { return committer_.allocate_revision(); }
   [[nodiscard]] bool is_commit_stalled() const { return committer_.is_stalled(); }
@@ -194,6 +195,10 @@ class Catalog {
   void erase_exclusion() { committer_.erase(std::string(kExclusionKey)); }
   void write_usage(const admin::TenantUsage& usage);
   void write_request(std::string_view name, const proto::RequestRecord& record);
+  // See Committer::write_outcome.
+  void write_request_outcome(std::string_view name, const proto::RequestRecord& record) {
+    committer_.write_outcome(make_request_key(name), record);
+  }
   void erase_request(std::string_view name) { committer_.erase(make_request_key(name)); }
   // Makes `ids` tracked. Each of their live volumes must have an earlier record.
   void write_id_range(Interval ids);

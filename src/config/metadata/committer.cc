@@ -39,6 +39,7 @@ void Committer::start() {
 
 void Committer::discard_queued_changes() {
   queue_.clear();
+  outcomes_.clear();
   queued_changes_.clear();
   barriers_.clear();
 }
@@ -63,6 +64,32 @@ void Committer::write(std::string key, const google::protobuf::MessageLite& reco
 
 void Committer::erase(std::string key) { enqueue({.key = std::move(key)}); }
 
+void Committer::run_step(absl::FunctionRef<void()> step) {
+  is_in_step_ = true;
+  step();
+  is_in_step_ = false;
+  step_position_.reset();
+}
+
+void Committer::write_outcome(std::string key, const google::protobuf::MessageLite& record) {
+  if (const auto queued = queued_changes_.find(key); queued != queued_changes_.end()) {
+    const auto [begin, end] = outcomes_.equal_range(queued->second.position);
+    if (const auto earlier =
+            std::find_if(begin, end, [&](const auto& entry) { return entry.second.key == key; });
+        earlier != end && step_position_ > earlier->first) {
+      outcomes_.erase(earlier);
+      queued_changes_.erase(queued);
+    }
+  }
+  if (!step_position_ || queued_changes_.contains(key)) {
+    write(std::move(key), record);
+    return;
+  }
+  const auto outcome = outcomes_.emplace(
+      *step_position_, MetadataChange{.key = key, .value = record.SerializeAsString()});
+  queued_changes_[std::move(key)] = {&outcome->second, outcome->first};
+}
+
 void Committer::call_after_commit(Callback callback) {
   if (queue_.empty()) {
     write_cluster();
@@ -84,9 +111,13 @@ void Committer::enqueue(MetadataChange change, CommitPriority priority) {
       priority == CommitPriority::kPrompt || (has_prompt_change_ && !queue_.empty());
   const auto [entry, is_new] = queued_changes_.try_emplace(change.key);
   if (is_new) {
-    entry->second = &queue_.emplace_back();
+    entry->second.position = dequeued_count_ + queue_.size();
+    entry->second.change = &queue_.emplace_back();
   }
-  *entry->second = std::move(change);
+  if (is_in_step_) {
+    step_position_ = std::max(step_position_.value_or(0), entry->second.position);
+  }
+  *entry->second.change = std::move(change);
   if (may_commit_) {
     commit_task_.schedule();
   }
@@ -131,9 +162,7 @@ void Committer::commit_batch() {
   MetadataBatch batch{{.key = std::string(kClusterKey)}};
   // Half of the limit is left for the last record and the cluster record.
   std::size_t byte_count = 0;
-  while (!queue_.empty() && batch.size() < kMaxCommitChangeCount &&
-         byte_count < kMaxCommitBytes / 2) {
-    MetadataChange& change = queue_.front();
+  const auto add_change = [&](MetadataChange& change) {
     queued_changes_.erase(change.key);
     if (change.key.starts_with(kTenantPrefix)) {
       cluster_.set_credentials_revision(cluster_.revision());
@@ -142,8 +171,15 @@ void Committer::commit_batch() {
       byte_count += change.key.size() + (change.value ? change.value->size() : 0);
       batch.push_back(std::move(change));
     }
+  };
+  while (!queue_.empty() && byte_count < kMaxCommitBytes / 2 &&
+         batch.size() + outcomes_.count(dequeued_count_) < kMaxCommitChangeCount) {
+    add_change(queue_.front());
     queue_.pop_front();
     ++dequeued_count_;
+    while (!outcomes_.empty() && outcomes_.begin()->first < dequeued_count_) {
+      add_change(outcomes_.extract(outcomes_.begin()).mapped());
+    }
   }
   batch.front().value = serialize_cluster(batch);
   may_commit_ = false;

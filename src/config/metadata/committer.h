@@ -1,9 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <functional>
+#include <map>
+#include <optional>
 #include <string>
 
 #include "base/lifetime.h"
@@ -48,6 +51,10 @@ class Committer {
   void write(std::string key, const google::protobuf::MessageLite& record,
              CommitPriority priority = CommitPriority::kPrompt);
   void erase(std::string key);
+  void run_step(absl::FunctionRef<void()> step);
+  // Like `write`, but inside run_step the record is committed atomically with the last of that
+  // step's changes, even if that has an earlier position in the queue or ends a full batch.
+  void write_outcome(std::string key, const google::protobuf::MessageLite& record);
 
   // Runs `callback` once the changes queued so far are committed. It commits the cluster record if
   // there are none, which confirms the leadership.
@@ -67,6 +74,11 @@ class Committer {
     Callback callback;
   };
 
+  struct QueuedChange {
+    MetadataChange* change = nullptr;
+    std::uint64_t position = 0;  // The dequeued_count_ at which it is dequeued.
+  };
+
   void enqueue(MetadataChange change, CommitPriority priority = CommitPriority::kPrompt);
   bool try_admit_commit();
   std::string serialize_cluster(const MetadataBatch& batch);
@@ -79,7 +91,10 @@ class Committer {
   VolumeId committed_volume_id_ = cluster_.last_volume_id();  // With the commit in flight.
   Listener listener_;
   std::deque<MetadataChange> queue_;
-  absl::flat_hash_map<std::string, MetadataChange*> queued_changes_;
+  std::multimap<std::uint64_t, MetadataChange> outcomes_;  // By the position that they follow.
+  absl::flat_hash_map<std::string, QueuedChange> queued_changes_;  // Of both.
+  bool is_in_step_ = false;
+  std::optional<std::uint64_t> step_position_;  // The highest that the running step has written.
   MetadataBatch committing_batch_;
   TimePoint commit_start_time_ = TimePoint::max();  // Of the commit in flight.
   TimePoint authority_end_time_ = TimePoint::min();

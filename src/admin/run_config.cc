@@ -149,6 +149,10 @@ struct AdminBackend {
   // that must not wait, or for any request after a recent commit.
   void handle_request_if_current(ArrivedRequest arrived) const {
     const bool is_leader = service.get_leader() == config.id;
+    if (is_leader &&
+        (arrived.request.has_list_snapshots() || arrived.request.has_get_write_position())) {
+      arrived.stale_timeout.reset();  // Only the volume's chain has the answer.
+    }
     const bool is_overdue =
         loop.get_time() >= arrived.time + arrived.stale_timeout.value_or(kMaxConfirmationTimeout);
     const bool is_confirmed =

@@ -4,9 +4,12 @@
 
 #include <array>
 
+#include "base/truncate_text.h"
+
 namespace catena {
 namespace {
 
+constexpr std::size_t kMaxQuotedSize = 64;
 constexpr std::array<std::string_view, 5> kRoleNames = {"none", "storage", "gateway", "config",
                                                         "operator"};
 
@@ -29,7 +32,8 @@ Result<NodeId> parse_node_id(std::string_view name) {
     }
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "invalid node id '{}': expected storage-N, gateway-N or config-N", name);
+                    "invalid node id '{}': expected storage-N, gateway-N or config-N",
+                    truncate_text(name, kMaxQuotedSize));
 }
 
 }  // namespace catena

@@ -87,17 +87,14 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       return make_error(ErrorCode::kUnavailable, "{} has not loaded the config store",
                         options_.self);
     }
-    AdminResult result;  // The leader answers a query before it returns.
-    AdminCallback set_result = [&result](AdminResult value) { result = std::move(value); };
-    if (leader_) {
-      handle_admin_request(request, std::move(set_result));
-    } else {
-      run_authorized(
-          request, std::move(set_result),
-          [this](const admin::Request& query, AdminCallback callback) {
-            callback(answer_from_committed_state({options_, committed_, gateways_}, query));
-          });
-    }
+    AdminResult result;
+    run_authorized(
+        request, [&result](AdminResult value) { result = std::move(value); },
+        [this](const admin::Request& query, AdminCallback callback) {
+          std::optional<AdminResult> answer = leader_ ? leader_->answer_query(query) : std::nullopt;
+          callback(answer ? *std::move(answer)
+                          : answer_from_committed_state({options_, committed_, gateways_}, query));
+        });
     return result;
   }
 

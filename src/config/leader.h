@@ -87,6 +87,9 @@ class Leader {
   }
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
+  std::optional<AdminResult> answer_query(const admin::Request& request) {
+    return admin_.answer_query(request);
+  }
 
  private:
   void handle_commit(Result<MetadataBatch> batch);

@@ -17,6 +17,8 @@ class AdminDispatcher {
   ~AdminDispatcher() { abort_requests(); }
 
   void handle_request(const admin::Request& request, AdminCallback callback);
+  // Returns nullopt unless the leader's memory answers `request`.
+  std::optional<AdminResult> answer_query(const admin::Request& request);
   // Polls `operation` until it ends, and answers once its changes are committed.
   void run_operation(AdminOperation operation, AdminCallback callback);
   // Fails the unanswered requests with kTimeout. Their commit callbacks must not run afterwards.
@@ -28,7 +30,6 @@ class AdminDispatcher {
     AdminCallback callback;
   };
 
-  std::optional<AdminResult> answer_query(const admin::Request& request);
   Status admit_change();
   Result<AdminOperation> start_change(const admin::Request& request);
   AdminResult apply_change(const admin::Request& request);

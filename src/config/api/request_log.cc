@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.h"
+#include "base/truncate_text.h"
 #include "config/api/authorization.h"
 #include "config/api/expected_id.h"
 #include "config/api/volume_renaming.h"
@@ -105,13 +106,14 @@ void RequestLog::finish_attempt(const std::string& id, const AdminResult& result
   if (is_retryable(result)) {
     return;
   }
-  entry.result = result;
   proto::RequestRecord record;
   if (result) {
     *record.mutable_response() = *result;
+    entry.result = result;
   } else {
     record.set_error_code(std::to_underlying(result.error().code));
-    record.set_error_message(result.error().message);
+    record.set_error_message(truncate_text(result.error().message, kMaxRecordedMessageSize));
+    entry.result = std::unexpected(Error{result.error().code, record.error_message()});
   }
   catalog_.write_request(id + kResultSuffix, record);
 }

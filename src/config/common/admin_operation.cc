@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/truncate_text.h"
+
 namespace catena {
 namespace {
 
@@ -28,9 +30,7 @@ Status validate_name(std::string_view kind, std::string_view name) {
 }
 
 std::string quote_text(std::string_view text) {
-  constexpr std::size_t kMaxLength = 2 * kMaxNameLength;
-  return fmt::format("'{}{}'", absl::Utf8SafeCEscape(std::string(text.substr(0, kMaxLength))),
-                     text.size() > kMaxLength ? "..." : "");
+  return fmt::format("'{}'", absl::Utf8SafeCEscape(truncate_text(text, 2 * kMaxNameLength)));
 }
 
 }  // namespace catena

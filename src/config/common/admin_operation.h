@@ -14,6 +14,9 @@ using AdminCallback = std::move_only_function<void(AdminResult)>;
 // An operator request that takes several steps. It is called until it returns a result.
 using AdminOperation = std::move_only_function<std::optional<AdminResult>()>;
 
+// Of an error message in the metadata store or in the change log.
+inline constexpr std::size_t kMaxRecordedMessageSize = 1024;
+
 // The health of a volume and the state of a server at a replica that does not lead.
 inline constexpr const char* kUnknownState = "unknown";
 

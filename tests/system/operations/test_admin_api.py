@@ -135,6 +135,16 @@ def test_every_change_is_logged_with_its_caller_and_without_secrets(cluster, wor
     assert key_file.read_text().split(":")[1].strip() not in text
 
 
+def test_long_texts_are_truncated_in_the_change_log(cluster):
+    cluster.run("volume", "create", "v", "--size", "1M")
+    AdminApi(cluster).send("POST", "/v1/volumes/v/attach", {"gateway": "x" * 60_000},
+                           headers={"Catena-Caller": "y" * 4000})
+    text = (cluster.directory / f"logs/{cluster.get_status()['config']['leader']}.log").read_text()
+    attachment, refusal = [line for line in text.splitlines() if "api_change " in line][-2:]
+    assert "attach_volume" in attachment and len(attachment) < 5000
+    assert "invalid node id" in refusal and len(refusal) < 300
+
+
 def test_etcd_accepts_only_the_certificate_of_a_config_replica(cluster):
     def get_version(node_id):
         api = AdminApi(cluster)

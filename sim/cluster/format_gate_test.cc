@@ -96,10 +96,10 @@ class FormatGateTest : public ScenarioTest {
   }
 };
 
-TEST_F(FormatGateTest, NewZoneStartsAtFormat3) {
+TEST_F(FormatGateTest, NewZoneStartsAtTheHighestFormat) {
   start_with_volume();
   EXPECT_TRUE(cluster_->is_format_3_enabled());
-  EXPECT_EQ(get_cluster_status(*cluster_).config().format(), 3);
+  EXPECT_EQ(get_cluster_status(*cluster_).config().format(), 4);
 }
 
 TEST_F(FormatGateTest, NoNodeUsesFormat3BeforeTheGateOpens) {
@@ -153,7 +153,7 @@ TEST_F(FormatGateTest, OpenGateRefusesAndNamesOutdatedNodes) {
   const OutdatedNode server(*cluster_, kNewServer);
   const OutdatedNode gateway(*cluster_, kNewGateway);
   world_.run_for(3s);
-  EXPECT_THAT(server.registration_error, HasSubstr("format=3"));
+  EXPECT_THAT(server.registration_error, HasSubstr("format=4"));
   EXPECT_EQ(gateway.served_request_count, 0);
   EXPECT_FALSE(cluster_->get_metadata().get_servers().contains(kNewServer));
   EXPECT_FALSE(cluster_->get_metadata().get_gateways().contains(kNewGateway));

@@ -9,9 +9,10 @@
 namespace catena {
 namespace {
 
-static_assert(sizeof(OwnerTable::State) == 200);
-static_assert(sizeof(OwnerTable::State) +
-                  (OwnerTable::kMaxReaderGatewayCount * sizeof(OwnerTable::Client)) <=
+constexpr std::size_t kMaxReaderListSize = OwnerTable::kMaxReaderGatewayCount - 1;
+
+static_assert(sizeof(OwnerTable::State) == 208);
+static_assert(sizeof(OwnerTable::State) + (kMaxReaderListSize * sizeof(OwnerTable::Client)) <=
               sizeof(OwnerTable::Encoding));
 static_assert(std::has_unique_object_representations_v<OwnerTable::State>);
 
@@ -35,12 +36,12 @@ std::optional<OwnerTable> OwnerTable::decode(ByteSpan bytes) {
     table.sessions_.reset();
     std::memcpy(static_cast<void*>(&table.state_), bytes.data(), sizeof(State));
     const ByteSpan clients = bytes.subspan(sizeof(State));
-    if (table.state_.listed_client_count > kMaxReaderGatewayCount ||
-        clients.size() != table.state_.listed_client_count * sizeof(Client)) {
+    if (clients.size() % sizeof(Client) != 0 ||
+        clients.size() > kMaxReaderListSize * sizeof(Client)) {
       return std::nullopt;
     }
-    table.newest_clients_.resize(table.state_.listed_client_count);
-    std::ranges::copy(clients, std::as_writable_bytes(std::span(table.newest_clients_)).begin());
+    table.reader_list_.resize(clients.size() / sizeof(Client));
+    std::ranges::copy(clients, std::as_writable_bytes(std::span(table.reader_list_)).begin());
     return table;
   }
   table.sessions_ = SessionTable::decode(bytes);
@@ -52,7 +53,7 @@ ByteSpan OwnerTable::encode(Encoding& encoding) const {
     return sessions_->encode(encoding);
   }
   std::memcpy(encoding.data(), &state_, sizeof(State));
-  const ByteSpan clients = std::as_bytes(std::span(newest_clients_));
+  const ByteSpan clients = std::as_bytes(std::span(reader_list_));
   std::ranges::copy(clients, encoding.begin() + sizeof(State));
   return std::span(encoding).first(sizeof(State) + clients.size());
 }
@@ -77,7 +78,7 @@ void OwnerTable::apply(const Record& record) {
       break;
     case RecordKind::kOpenClient:
       ++state_.client_count;
-      add_client(tag.gateway);
+      add_client(tag.gateway, tag.keeps_reader_list != 0 ? kMaxReaderListSize : 0);
       break;
     case RecordKind::kAcquire:
       state_.version = record.index;
@@ -132,8 +133,7 @@ ReplyStatus OwnerTable::check_writer(const WriteRequest& request) const {
 }
 
 bool OwnerTable::is_new_reader_gateway(NodeId gateway) const {
-  return newest_clients_.empty() || newest_clients_.back().gateway != gateway ||
-         !may_be_reader(newest_clients_.back().number);
+  return state_.newest_client.gateway != gateway || !may_be_reader(state_.newest_client.number);
 }
 
 void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
@@ -144,12 +144,16 @@ void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
       *status.mutable_owner() = describe_owner();
       status.add_session_gateways(status.owner().gateway());
     }
-    for (const Client& client : newest_clients_) {
+    for (const Client& client : reader_list_) {
       if (may_be_reader(client.number)) {
         status.add_reader_gateways(std::to_underlying(client.gateway));
       }
     }
+    if (may_be_reader(state_.newest_client.number)) {
+      status.add_reader_gateways(std::to_underlying(state_.newest_client.gateway));
+    }
     status.set_has_unlisted_readers(may_be_reader(state_.unlisted_client_number));
+    status.set_is_reader_list_full(reader_list_.size() == kMaxReaderListSize);
     return;
   }
   if (const Session* writer = sessions_->find_writer()) {
@@ -202,22 +206,22 @@ void OwnerTable::end_sessions(LogIndex index) {
     state_.imported_generation = writer->generation;
   }
   for (const NodeId gateway : sessions_->list_attached_gateways()) {
-    add_client(gateway);
+    add_client(gateway, 0);
   }
   sessions_.reset();
 }
 
-void OwnerTable::add_client(NodeId gateway) {
-  const auto obsolete = std::ranges::remove_if(newest_clients_, [&](const Client& client) {
+void OwnerTable::add_client(NodeId gateway, std::size_t max_list_size) {
+  reader_list_.push_back(
+      std::exchange(state_.newest_client, {.number = state_.client_count, .gateway = gateway}));
+  const auto obsolete = std::ranges::remove_if(reader_list_, [&](const Client& client) {
     return client.gateway == gateway || !may_be_reader(client.number);
   });
-  newest_clients_.erase(obsolete.begin(), obsolete.end());
-  if (newest_clients_.size() < kMaxReaderGatewayCount) {
-    newest_clients_.push_back({.number = state_.client_count, .gateway = gateway});
-  } else {
-    state_.unlisted_client_number = state_.client_count;
+  reader_list_.erase(obsolete.begin(), obsolete.end());
+  while (reader_list_.size() > max_list_size) {
+    state_.unlisted_client_number = reader_list_.front().number;
+    reader_list_.erase(reader_list_.begin());
   }
-  state_.listed_client_count = newest_clients_.size();
 }
 
 bool OwnerTable::may_be_reader(std::uint64_t client_number) const {

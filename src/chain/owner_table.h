@@ -57,11 +57,12 @@ class OwnerTable {
 
     std::uint32_t owner_never_expires = 0;
 
-    std::uint64_t listed_client_count = 0;     // The size of newest_clients_.
-    std::uint64_t unlisted_client_number = 0;  // The highest for which newest_clients_ had no room.
+    // A client that only reads leaves no other trace, and its gateway may be down.
+    Client newest_client;
+    std::uint64_t unlisted_client_number = 0;  // The highest for which reader_list_ had no room.
   };
 
-  static constexpr std::size_t kMaxReaderGatewayCount = 48;
+  static constexpr std::size_t kMaxReaderGatewayCount = 48;  // With that of newest_client.
 
   using Encoding = SessionTable::Encoding;
 
@@ -105,7 +106,7 @@ class OwnerTable {
 
  private:
   void end_sessions(LogIndex index);
-  void add_client(NodeId gateway);
+  void add_client(NodeId gateway, std::size_t max_list_size);
   [[nodiscard]] bool may_be_reader(std::uint64_t client_number) const;
   void apply_write(const Record& record);
   void apply_attachment(LogIndex index, const OwnerTag& tag);
@@ -114,9 +115,8 @@ class OwnerTable {
 
   std::optional<SessionTable> sessions_{std::in_place};
   State state_;
-  // One for each gateway, in the order of their numbers, and stored after state_. A client that
-  // only reads leaves no other trace, and its gateway may be down.
-  absl::InlinedVector<Client, 1> newest_clients_;
+  // The newest client of each other gateway, in the order of their numbers. Stored after state_.
+  absl::InlinedVector<Client, 1> reader_list_;
 };
 
 }  // namespace catena

@@ -1,5 +1,6 @@
 #include "chain/owner_table.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 namespace catena {
@@ -28,7 +29,7 @@ class OwnerTableTest : public testing::Test {
   void end_sessions() { apply(OwnerTag{.kind = RecordKind::kEndSessions}); }
 
   std::uint64_t open_client(NodeId gateway = kFirstGateway) {
-    apply(OwnerTag{.gateway = gateway, .kind = RecordKind::kOpenClient});
+    apply(OwnerTag{.gateway = gateway, .kind = RecordKind::kOpenClient, .keeps_reader_list = 1});
     return table_.get_state().client_count;
   }
 
@@ -200,6 +201,20 @@ TEST_F(OwnerTableTest, ReadersBeyondTheLimitAreReportedUntilAWriterOutdatesThem)
   acquire_and_write(open_client());
   EXPECT_EQ(get_status().reader_gateways_size(), 0);
   EXPECT_FALSE(get_status().has_unlisted_readers());
+}
+
+TEST_F(OwnerTableTest, ReadersOfFormat3KeepTheEncodingOfFormat3) {
+  end_sessions();
+  apply(OwnerTag{.gateway = kFirstGateway, .kind = RecordKind::kOpenClient});
+  apply(OwnerTag{.gateway = kSecondGateway, .kind = RecordKind::kOpenClient});
+
+  OwnerTable::Encoding encoding;
+  EXPECT_EQ(table_.encode(encoding).size(), 208);
+  proto::ReplicaStatus status;
+  table_.fill_status(status);
+  EXPECT_THAT(status.reader_gateways(), testing::ElementsAre(std::to_underlying(kSecondGateway)));
+  EXPECT_TRUE(status.has_unlisted_readers());
+  EXPECT_FALSE(status.is_reader_list_full());
 }
 
 TEST_F(OwnerTableTest, TruncatedEncodingIsRefused) {

@@ -196,7 +196,8 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
   switch (request.operation()) {
     case OwnershipRequest::OPEN:
       append_tag(OwnerTag{.gateway = strip_shard(NodeId{request.gateway()}),
-                          .kind = RecordKind::kOpenClient});
+                          .kind = RecordKind::kOpenClient,
+                          .keeps_reader_list = context_.is_format_4_enabled() ? 1U : 0U});
       reply.set_client_number(state.client_count);
       break;
     case OwnershipRequest::IMPORT:

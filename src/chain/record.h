@@ -59,7 +59,8 @@ struct OwnerTag {
   NodeId gateway = NodeId::kNone;       // Of the client or attachment. Without its shard.
   NodeId reply_server = NodeId::kNone;  // Always kNone: the head answers.
   RecordKind kind = RecordKind::kBarrier;
-  std::uint32_t reserved = 0;
+  // For kOpenClient. In format 3 it is 0, because those nodes refuse a table with a list.
+  std::uint32_t keeps_reader_list = 0;
 };
 static_assert(offsetof(OwnerTag, kind) == offsetof(RecordTag, kind));
 static_assert(offsetof(OwnerTag, reply_server) == offsetof(RecordTag, reply_server));

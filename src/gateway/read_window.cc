@@ -101,7 +101,7 @@ bool ReadWindow::should_follow_chain(const Entry& entry) {
   return last_activity_time_ <= entry.start_time - kMinChainReadInterval &&
          last_activity_time_ >= entry.start_time - kMaxChainReadInterval && entry.send_count == 0 &&
          fragment.kind == RequestKind::kRead && is_small_transfer(fragment.get_transfer_size()) &&
-         fragment.request->view.snapshot_id == 0 && context_.is_format_3_enabled() &&
+         fragment.request->view.snapshot_id == 0 && context_.is_format_4_enabled() &&
          !context_.monitor.is_unreachable(head) && !has_long_data_queue(context_.transport, head) &&
          context_.transport.connect(head, Lane::kData);
 }

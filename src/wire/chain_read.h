@@ -6,7 +6,7 @@
 
 namespace catena {
 
-// A read that a gateway sends to the head, in format 3. Each member that serves its epoch passes it
+// A read that a gateway sends to the head, in format 4. Each member that serves its epoch passes it
 // to its successor, and the tail answers the gateway without requesting leases: every member has
 // served the epoch after the read began. A ReadView may follow.
 struct ChainRead {

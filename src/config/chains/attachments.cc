@@ -28,13 +28,17 @@ std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const Vo
                                               TimePoint report_time) {
   const GatewayDirectory& directory = chains.gateways;
   std::vector<NodeId> gateways = directory.list_lost_gateways(volume.id, volume.outdating_time);
-  // A gateway may have no record: it serves clients before that is committed, and after a rebuild.
-  for (const NodeId gateway : volume.reader_gateways) {
+  const auto add_gateway = [&](NodeId gateway) {
     if (directory.is_unreported(gateway, report_time) &&
         !directory.has_reported_since(gateway, volume.reader_time) &&
         std::ranges::count(gateways, gateway) == 0) {
       gateways.push_back(gateway);
     }
+  };
+  // A gateway may have no record: it serves clients before that is committed, and after a rebuild.
+  std::ranges::for_each(volume.reader_gateways, add_gateway);
+  if (volume.has_unlisted_readers) {
+    std::ranges::for_each(directory.list_unreported_gateways(report_time), add_gateway);
   }
   return gateways;
 }
@@ -56,12 +60,14 @@ void apply_session_report(const ChainTable& chains, VolumeState& volume,
   }
   const auto reader_gateways =
       status.reader_gateways() | std::views::transform([](std::uint32_t id) { return NodeId{id}; });
-  if (!std::ranges::equal(volume.reader_gateways, reader_gateways)) {
+  if (!std::ranges::equal(volume.reader_gateways, reader_gateways) ||
+      volume.has_unlisted_readers != status.has_unlisted_readers()) {
     volume.reader_gateways.clear();
     std::ranges::copy(reader_gateways, std::back_inserter(volume.reader_gateways));
     volume.reader_time = chains.get_time();
   }
   volume.has_unlisted_readers = status.has_unlisted_readers();
+  volume.is_reader_list_full = status.is_reader_list_full();
   volume.owner_gateway = NodeId{status.owner().gateway()};
   volume.owner_process_id = status.owner().process_id();
   volume.session_gateways.clear();
@@ -93,7 +99,8 @@ std::vector<NodeId> list_attached_gateways(const ChainTable& chains, const Volum
 }
 
 Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume) {
-  if (volume.has_unlisted_readers && !volume.record.volume().is_deleted()) {
+  if (volume.has_unlisted_readers && volume.is_reader_list_full &&
+      !volume.record.volume().is_deleted()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume {} may be attached: since its last writer, it has had clients on "
                       "more gateways than its servers record; use --force to continue anyway",

@@ -113,9 +113,10 @@ struct VolumeState {
   std::uint64_t attachment_sequence = 0;
   // When one of those two was last seen to change, which outdates the clients that only read.
   TimePoint outdating_time = kDistantPast;
-  absl::InlinedVector<NodeId, 2> reader_gateways;  // This and the next are as in ReplicaStatus.
+  absl::InlinedVector<NodeId, 2> reader_gateways;  // This and the next two: see ReplicaStatus.
   bool has_unlisted_readers = false;
-  TimePoint reader_time = kDistantPast;  // When reader_gateways was last seen to change.
+  bool is_reader_list_full = false;
+  TimePoint reader_time = kDistantPast;  // When the readers were last seen to change.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};

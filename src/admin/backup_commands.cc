@@ -3,6 +3,7 @@
 #include "admin/command_support.h"
 #include "base/assign_or_return.h"
 #include "base/file.h"
+#include "command/output_path.h"
 
 namespace catena {
 namespace {
@@ -19,6 +20,7 @@ void report_counts(const CommandContext& context, const Json& counts, const std:
 
 // A backup of a rebuilt store would lack what the previous file has, so that is never replaced.
 Status write_backup(const CommandContext& context, const std::filesystem::path& path) {
+  CATENA_RETURN_IF_ERROR(check_not_standard_output(path));
   if (std::error_code ignored; exists(std::filesystem::symlink_status(path, ignored))) {
     return make_error(ErrorCode::kAlreadyExists, "{} already exists", path.string());
   }

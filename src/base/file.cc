@@ -138,10 +138,13 @@ Status rename_file_durably(const std::filesystem::path& source,
   return flush_path(std::filesystem::absolute(destination).parent_path());
 }
 
-// NFS lacks RENAME_NOREPLACE and exFAT lacks hard links, so an empty file reserves the name.
 Status rename_to_new_file_durably(const std::filesystem::path& source,
                                   const std::filesystem::path& destination) {
   CATENA_RETURN_IF_ERROR(flush_path(source));
+  if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0) {
+    return flush_path(std::filesystem::absolute(destination).parent_path());
+  }
+  // NFS lacks RENAME_NOREPLACE and exFAT lacks hard links, so an empty file reserves the name.
   const int descriptor = open(destination.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, kSecretFileMode);
   if (descriptor < 0) {
     return make_file_error("create", destination);

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <string>
 
-// Reads the fields of a disk image file.
+// Reads and encodes the fields of a disk image file.
 namespace catena {
 
 // Bytes beyond the end of the file are zero.
@@ -22,6 +22,12 @@ inline std::uint64_t read_big_endian(std::ifstream& file, std::uint64_t offset,
     value = (value << 8U) | static_cast<unsigned char>(byte);
   }
   return value;
+}
+
+inline void append_big_endian(std::string& bytes, std::uint64_t value, std::size_t length) {
+  while (length-- > 0) {
+    bytes += static_cast<char>(value >> (8 * length));
+  }
 }
 
 inline std::uint64_t get_file_size(std::ifstream& file) {

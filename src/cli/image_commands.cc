@@ -12,11 +12,11 @@
 #include "base/block.h"
 #include "base/file.h"
 #include "base/units.h"
+#include "cli/backup_chain.h"
 #include "cli/commands.h"
 #include "cli/image_file.h"
 #include "cli/incremental_export.h"
 #include "cli/progress_bar.h"
-#include "cli/qcow2_writer.h"
 #include "cli/qemu_img.h"
 #include "cli/sparse_transfer.h"
 #include "cli/volume_access.h"
@@ -137,19 +137,27 @@ Result<bool> compare_with_qemu_img(const std::filesystem::path& path, const std:
   return output.exit_status == 0;
 }
 
-// Reads both again. The larger one must end with zeroes. `cause` explains a difference.
-Status compare_image(const std::filesystem::path& path, const std::string& format,
-                     const VolumeSource& volume, bool is_sparse, const ImageOptions& options,
-                     std::string_view cause) {
+// Reads both again. The larger one must end with zeroes. `paths` are the image and then its backing
+// files.
+Result<bool> is_image_equal(std::span<const std::filesystem::path> paths, const std::string& format,
+                            const VolumeSource& volume, bool is_sparse,
+                            const ImageOptions& options) {
   ProgressBar progress(volume.size_bytes, options.is_progress_visible);
   std::optional<bool> is_equal;
   if (is_sparse) {
-    CATENA_ASSIGN_OR_RETURN(is_equal, volume.make_transfer().compare_image(path, format, progress));
+    CATENA_ASSIGN_OR_RETURN(is_equal,
+                            volume.make_transfer().compare_image(paths, format, progress));
   }
+  return is_equal ? *is_equal : compare_with_qemu_img(paths.front(), format, volume, progress);
+}
+
+// `cause` explains a difference.
+Status compare_image(const std::filesystem::path& path, const std::string& format,
+                     const VolumeSource& volume, bool is_sparse, const ImageOptions& options,
+                     std::string_view cause) {
+  CATENA_ASSIGN_OR_RETURN(const bool is_equal,
+                          is_image_equal({&path, 1}, format, volume, is_sparse, options));
   if (!is_equal) {
-    CATENA_ASSIGN_OR_RETURN(is_equal, compare_with_qemu_img(path, format, volume, progress));
-  }
-  if (!*is_equal) {
     return make_error(ErrorCode::kFailedPrecondition, "the image differs from the volume: {}",
                       cause);
   }
@@ -239,12 +247,7 @@ Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
 }
 
 Status check_output_file(const std::filesystem::path& path, const ImageOptions& options) {
-  if (options.format.empty() && has_container_extension(options.file)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "'{}' is named like a compressed file or an archive, but an export is "
-                      "neither: choose another name, or pass --format",
-                      options.file);
-  }
+  CATENA_RETURN_IF_ERROR(check_output_name(options.file, options.format));
   if (exists(path) && !is_regular_file(path)) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not a regular file", options.file);
   }
@@ -267,8 +270,8 @@ Result<admin::VolumeInfo> get_exportable_volume(AdminClient& client, const Image
   };
   if (!wait_until(is_decided, kDetachReportTimeout)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "volume '{}' is attached through {}, so the image may be inconsistent: pass "
-                      "--force to export it anyway",
+                      "volume '{}' is attached through {}: export a snapshot, or pass --force if "
+                      "its client does not write",
                       volume->name(), volume->attached_gateways(0));
   }
   return volume;
@@ -300,15 +303,13 @@ Status write_image(const std::string& source, const std::string& source_format,
   return copy_image(std::move(arguments), size_bytes, options);
 }
 
-// With `is_verified`, detects a damaged file, and a client that attached, wrote and left during the
-// copy. May leave another file beside `path`.
+// Detects a damaged file, and a client that wrote during the copy. May leave another file beside
+// `path`.
 Status write_volume_image(const VolumeSource& source, const std::filesystem::path& path,
-                          const std::string& format, bool is_verified,
-                          const ImageOptions& options) {
-  const std::string own_format = has_sparse_comparison(format) ? format : "qcow2";
+                          const std::string& format, const ImageOptions& options) {
+  const std::string first_format = has_sparse_comparison(format) ? format : "qcow2";
   CATENA_ASSIGN_OR_RETURN(const bool is_sparse,
-                          source.make_transfer().is_faster_than_qemu_img(own_format));
-  const std::string first_format = is_verified || is_sparse ? own_format : format;
+                          source.make_transfer().is_faster_than_qemu_img(first_format));
   const bool is_direct = first_format == format;
   const std::string first_path = path.string() + (is_direct ? "" : ".qcow2");
   if (is_sparse) {
@@ -319,11 +320,8 @@ Status write_volume_image(const VolumeSource& source, const std::filesystem::pat
     CATENA_RETURN_IF_ERROR(write_image(source.image_name, "raw", first_path, first_format,
                                        source.size_bytes, options));
   }
-  if (is_verified) {
-    CATENA_RETURN_IF_ERROR(
-        compare_image(first_path, first_format, source, is_sparse, options,
-                      "a client wrote during the export, or the file is damaged"));
-  }
+  CATENA_RETURN_IF_ERROR(compare_image(first_path, first_format, source, is_sparse, options,
+                                       "a client wrote during the export, or the file is damaged"));
   return is_direct
              ? Status()
              : write_image(first_path, first_format, path, format, source.size_bytes, options);
@@ -344,25 +342,21 @@ Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volu
                               const VolumeSource& source, const std::filesystem::path& path,
                               const ImageOptions& options) {
   const std::string format = get_image_format(options.file, options.format);
-  if (options.is_forced && may_have_writer(volume)) {
-    fmt::print(stderr,
-               "warning: volume '{}' is attached through {}, so the image may be inconsistent\n",
-               volume.name(), volume.attached_gateways(0));
-    return write_volume_image(source, path, format, /*is_verified=*/false, options);
-  }
+  const bool is_check_optional = options.is_forced && !may_have_writer(volume);
   const Result<std::uint64_t> first_bytes = get_written_bytes(client, volume);
-  if (!first_bytes && !options.is_forced) {
+  if (!first_bytes && !is_check_optional) {
     return make_error(first_bytes.error().code,
-                      "cannot check for writes during the export, which --force waives: {}",
+                      "cannot check for writes during the export, which --force waives for a "
+                      "detached volume: {}",
                       first_bytes.error().message);
   }
-  CATENA_RETURN_IF_ERROR(write_volume_image(source, path, format, /*is_verified=*/true, options));
+  CATENA_RETURN_IF_ERROR(write_volume_image(source, path, format, options));
   if (!first_bytes) {
     return {};
   }
   const Result<std::uint64_t> last_bytes = get_written_bytes(client, volume);
   if (!last_bytes) {
-    return options.is_forced ? Status() : std::unexpected(last_bytes.error());
+    return is_check_optional ? Status() : std::unexpected(last_bytes.error());
   }
   if (*last_bytes != *first_bytes) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' was written during the export",
@@ -405,6 +399,7 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
   CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_exportable_volume(client, options));
   CATENA_RETURN_IF_ERROR(check_output_file(path, options));
+  CATENA_RETURN_IF_ERROR(check_no_dependent_increment(path, "", ""));
   const std::string export_name = format_export_name(volume.name(), volume.id());
   CATENA_ASSIGN_OR_RETURN(const std::string image_name,
                           get_volume_image_name(cluster, options, export_name));
@@ -423,41 +418,77 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   return {};
 }
 
-Status check_incremental_options(const std::filesystem::path& path, const ImageOptions& options) {
-  if (const std::string format = get_image_format(options.file, options.format);
-      format != "qcow2" && (format != "raw" || !options.format.empty())) {
-    return make_error(ErrorCode::kInvalidArgument, "--since writes qcow2, not {}", format);
+// Fails at once if the gateway does not run.
+Result<VolumeSource> open_snapshot(const ClusterConfig& cluster, const ImageOptions& options,
+                                   const admin::SnapshotInfo& snapshot) {
+  const std::string export_name = get_pinned_name(snapshot);
+  CATENA_ASSIGN_OR_RETURN(const std::string image_name,
+                          get_volume_image_name(cluster, options, export_name));
+  CATENA_RETURN_IF_ERROR(run_qemu_img({"info", "-f", "raw", image_name}));
+  return make_volume_source(cluster, options, export_name, snapshot.size_bytes());
+}
+
+Result<bool> is_image_of_snapshot(const ClusterConfig& cluster, const ImageOptions& options,
+                                  std::span<const ChainFile> chain,
+                                  const admin::SnapshotInfo& snapshot) {
+  if (is_recorded_image(chain, format_snapshot_identity(cluster.cluster_id, snapshot))) {
+    return true;
   }
-  if (options.backing_file.empty()) {
-    return {};
+  CATENA_ASSIGN_OR_RETURN(const VolumeSource source, open_snapshot(cluster, options, snapshot));
+  const std::string& format = chain.front().format;
+  bool is_sparse = false;
+  if (has_sparse_comparison(chain.back().format)) {
+    CATENA_ASSIGN_OR_RETURN(is_sparse, source.make_transfer().is_faster_than_qemu_img(format));
   }
-  if (options.backing_file.size() > Qcow2Writer::kMaxBackingNameSize) {
-    return make_error(ErrorCode::kInvalidArgument, "--backing has {} bytes, and the limit is {}",
-                      options.backing_file.size(), Qcow2Writer::kMaxBackingNameSize);
+  std::vector<std::filesystem::path> paths;
+  std::ranges::transform(chain, std::back_inserter(paths), &ChainFile::path);
+  return is_image_equal(paths, format, source, is_sparse, options);
+}
+
+// Returns the chain of `backing_path` in the format in which it is the image of `older`.
+Result<std::vector<ChainFile>> verify_base(const ClusterConfig& cluster,
+                                           const ImageOptions& options,
+                                           const std::filesystem::path& path,
+                                           const std::filesystem::path& backing_path,
+                                           const admin::SnapshotInfo& older) {
+  CATENA_ASSIGN_OR_RETURN(const std::vector<std::string> formats,
+                          list_possible_formats(backing_path, older.size_bytes()));
+  for (const std::string& format : formats) {
+    CATENA_ASSIGN_OR_RETURN(std::vector<ChainFile> chain,
+                            list_chain_files(backing_path, format, path));
+    CATENA_ASSIGN_OR_RETURN(const bool is_image,
+                            is_image_of_snapshot(cluster, options, chain, older));
+    if (is_image) {
+      return chain;
+    }
   }
-  // QEMU resolves a relative name from the overlay's directory.
-  const std::filesystem::path backing_path = path.parent_path() / options.backing_file;
-  if (std::error_code ignored;
-      !exists(backing_path, ignored) || equivalent(backing_path, path, ignored)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--backing names '{}', expected an existing file other than FILE",
-                      backing_path.string());
-  }
-  return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "--backing '{}' differs from snapshot {}: name the image of that snapshot, or "
+                    "export a full image",
+                    backing_path.string(), format_snapshot_name(older.volume(), older.name()));
 }
 
 Status export_changes(const ClusterConfig& cluster, const ImageOptions& options,
                       const std::filesystem::path& path, const admin::SnapshotInfo& older,
                       const admin::SnapshotInfo& newer) {
-  CATENA_RETURN_IF_ERROR(check_incremental_options(path, options));
+  if (const std::string format = get_image_format(options.file, options.format);
+      format != "qcow2" && (format != "raw" || !options.format.empty())) {
+    return make_error(ErrorCode::kInvalidArgument, "--since writes qcow2, not {}", format);
+  }
+  const std::string identity = format_snapshot_identity(cluster.cluster_id, newer);
+  std::string backing_name;
+  std::vector<ChainFile> base;
+  if (!options.backing_file.empty()) {
+    CATENA_ASSIGN_OR_RETURN(
+        backing_name,
+        resolve_backing_name(std::filesystem::absolute(options.file), path, options.backing_file));
+    CATENA_ASSIGN_OR_RETURN(
+        base, verify_base(cluster, options, path, path.parent_path() / backing_name, older));
+  }
+  CATENA_RETURN_IF_ERROR(check_no_dependent_increment(path, base.empty() ? "" : identity, "qcow2"));
   CATENA_ASSIGN_OR_RETURN(const NbdServer server, find_server(cluster, options));
   CATENA_ASSIGN_OR_RETURN(const SocketAddress address, server.resolve_address());
-  // A raw image may hold any header, so only the name selects the format.
-  const IncrementalExport source{address,
-                                 older,
-                                 newer,
-                                 options.backing_file,
-                                 get_image_format(options.backing_file, ""),
+  const IncrementalExport source{address, older, newer,
                                  std::chrono::seconds(kCopyReconnectDelaySeconds)};
   std::uint64_t byte_count = 0;
   CATENA_RETURN_IF_ERROR(
@@ -466,7 +497,19 @@ Status export_changes(const ClusterConfig& cluster, const ImageOptions& options,
         CATENA_RETURN_IF_ERROR(write_file(temporary_path, "", kSecretFileMode));
         CATENA_ASSIGN_OR_RETURN(byte_count,
                                 write_incremental_image(source, temporary_path, progress));
-        return {};
+        if (base.empty()) {
+          return {};
+        }
+        CATENA_ASSIGN_OR_RETURN(const std::vector<ChainFile> current_base,
+                                list_chain_files(base.front().path, base.front().format, path));
+        if (current_base != base) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "'{}' or one of its backing files was modified during the export",
+                            base.front().path.string());
+        }
+        return write_backup_record(temporary_path, identity, base,
+                                   format_snapshot_identity(cluster.cluster_id, older),
+                                   backing_name);
       }));
   fmt::print("Exported {} that changed between {} and {} to {}\n", format_size(byte_count),
              older.name(), options.volume, options.file);
@@ -500,18 +543,14 @@ Status export_snapshot(const ClusterConfig& cluster, const ImageOptions& options
     }
     return export_changes(cluster, options, path, *older, *snapshot);
   }
-  const std::string export_name = get_pinned_name(*snapshot);
-  CATENA_ASSIGN_OR_RETURN(const std::string image_name,
-                          get_volume_image_name(cluster, options, export_name));
-  CATENA_RETURN_IF_ERROR(run_qemu_img({"info", "-f", "raw", image_name}));
-  CATENA_ASSIGN_OR_RETURN(
-      const VolumeSource source,
-      make_volume_source(cluster, options, export_name, snapshot->size_bytes()));
+  const std::string identity = format_snapshot_identity(cluster.cluster_id, *snapshot);
+  const std::string format = get_image_format(options.file, options.format);
+  CATENA_RETURN_IF_ERROR(check_no_dependent_increment(path, identity, format));
+  CATENA_ASSIGN_OR_RETURN(const VolumeSource source, open_snapshot(cluster, options, *snapshot));
   CATENA_RETURN_IF_ERROR(
-      write_output_file(path, options, [&](const std::filesystem::path& temporary_path) {
-        return write_volume_image(source, temporary_path,
-                                  get_image_format(options.file, options.format),
-                                  /*is_verified=*/true, options);
+      write_output_file(path, options, [&](const std::filesystem::path& temporary_path) -> Status {
+        CATENA_RETURN_IF_ERROR(write_volume_image(source, temporary_path, format, options));
+        return format == "qcow2" ? write_backup_record(temporary_path, identity) : Status();
       }));
   fmt::print("Exported snapshot {} to {}\n", options.volume, options.file);
   return {};
@@ -550,7 +589,8 @@ void add_image_commands(CLI::App& program) {
   import_command.add_option("--tenant", options->tenant, "Owner; \"default\" if omitted");
   add_size_option(import_command, "--size", options->size_bytes, "Default: the image's size");
   add_image_command(group, "export", "Copy a volume to a disk image", options, export_image)
-      .add_flag("--force", options->is_forced, "Also if FILE exists or the volume is attached");
+      .add_flag("--force", options->is_forced,
+                "Also if FILE exists, or a client that does not write is attached");
   CLI::App& snapshot_command = add_image_command(
       get_command_group(program, "snapshot", ""), "export",
       "Copy a snapshot, or what has changed in it, to a disk image", options, export_snapshot);

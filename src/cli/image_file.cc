@@ -11,8 +11,9 @@
 #include "base/file.h"
 #include "cli/image_bytes.h"
 #include "cli/image_truncation.h"
-#include "cli/qcow2_writer.h"
+#include "cli/qcow2_header.h"
 #include "cli/qemu_img.h"
+#include "command/output_path.h"
 
 namespace catena {
 namespace {
@@ -47,8 +48,16 @@ constexpr auto kContainerExtensions = std::to_array<std::string_view>(
     {".7z",  ".box", ".br",  ".bz2", ".gz",  ".lz",  ".lz4", ".lzma", ".lzo", ".ova", ".ovf",
      ".rar", ".tar", ".tgz", ".txz", ".vma", ".xva", ".xz",  ".z",    ".zip", ".zst", ".zstd"});
 
+// These select no format, and do not suggest a raw image either.
+constexpr auto kOtherFormatExtensions = std::to_array<std::string_view>(
+    {".avhd", ".avhdx", ".dmg", ".hdd", ".hds", ".qcow", ".qcow3", ".qed", ".vhd", ".vpc"});
+
 std::string get_extension(const std::filesystem::path& path) {
   return absl::AsciiStrToLower(path.extension().string());
+}
+
+bool has_container_extension(const std::filesystem::path& path) {
+  return std::ranges::count(kContainerExtensions, get_extension(path)) != 0;
 }
 
 // A guest may write any magic to its disk, and a disk may have any name. So --format overrides
@@ -100,8 +109,21 @@ std::string get_image_format(const std::filesystem::path& path, const std::strin
   return "raw";
 }
 
-bool has_container_extension(const std::filesystem::path& path) {
-  return std::ranges::count(kContainerExtensions, get_extension(path)) != 0;
+Status check_output_name(const std::filesystem::path& path, const std::string& format) {
+  CATENA_RETURN_IF_ERROR(check_not_standard_output(path));
+  if (format.empty() && has_container_extension(path)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is named like a compressed file or an archive, but an export is "
+                      "neither: choose another name, or pass --format",
+                      path.string());
+  }
+  if (format.empty() && std::ranges::count(kOtherFormatExtensions, get_extension(path)) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the extension of '{}' selects no format: pass --format, which is vpc for a "
+                      "VHD",
+                      path.string());
+  }
+  return {};
 }
 
 // A guest can write any header to a raw image, and a header can refer to any file of this host, so
@@ -146,7 +168,7 @@ Result<std::uint64_t> inspect_image(const std::filesystem::path& path, const std
                       "'{}' is a differencing VHD: merge it with its parent first", path.string());
   }
   CATENA_RETURN_IF_ERROR(check_self_contained(image, path));
-  if (expected_format == "qcow2" && is_unchained_overlay(file)) {
+  if (expected_format == "qcow2" && is_unchained_overlay(path)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' holds only the changes since an earlier snapshot: chain it with "
                       "`qemu-img rebase -u`, and flatten it with `qemu-img convert`",

@@ -11,8 +11,8 @@ namespace catena {
 
 // Returns `format`, or else the format that the extension of `path` implies.
 std::string get_image_format(const std::filesystem::path& path, const std::string& format);
-// Returns whether the extension of `path` is that of a compressed file or an archive.
-bool has_container_extension(const std::filesystem::path& path);
+// Fails if the name of an export's FILE suggests an output that the export does not produce.
+Status check_output_name(const std::filesystem::path& path, const std::string& format);
 
 // Returns the size of the disk in the image at the absolute `path`. Fails unless the file holds the
 // whole disk: it is not compressed, archived, truncated or damaged, and refers to no other file.

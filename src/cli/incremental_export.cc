@@ -4,6 +4,9 @@
 
 #include "base/assign_or_return.h"
 #include "base/block.h"
+#include "base/checksum.h"
+#include "cli/image_bytes.h"
+#include "cli/image_map.h"
 #include "cli/nbd_reader.h"
 #include "cli/qcow2_writer.h"
 #include "gateway/view_reader.h"
@@ -18,6 +21,36 @@ constexpr std::size_t kMaxReadCount = 128;
 // A longer change may be a trim, whose holes are not worth reading.
 constexpr std::uint64_t kMinMappedBytes = kMiB;
 
+// A checksum of what an overlay has allocated, from its ranges in ascending order.
+class OverlayChecksum {
+ public:
+  explicit OverlayChecksum(std::uint64_t cluster_size) : cluster_size_(cluster_size) {}
+
+  void add_data(std::uint64_t offset, std::string_view data) {
+    for (std::size_t position = 0; position < data.size(); position += cluster_size_) {
+      const std::string_view cluster = data.substr(position, cluster_size_);
+      const bool is_zero = cluster.find_first_not_of('\0') == std::string::npos;
+      add_cluster(offset + position, is_zero ? 0 : compute_block_checksum(to_bytes(cluster)));
+    }
+  }
+
+  void add_zeroes(Interval range) {
+    for (std::uint64_t offset = range.begin; offset < range.end; offset += cluster_size_) {
+      add_cluster(offset, 0);
+    }
+  }
+
+  bool operator==(const OverlayChecksum&) const = default;
+
+ private:
+  void add_cluster(std::uint64_t offset, std::uint64_t data_checksum) {
+    value_ = compute_crc32c(get_object_bytes(std::array{offset, data_checksum}), value_);
+  }
+
+  std::uint64_t cluster_size_;
+  std::uint32_t value_ = 0;
+};
+
 class IncrementalCopy {
  public:
   IncrementalCopy(const IncrementalExport& source, const std::filesystem::path& path)
@@ -26,7 +59,9 @@ class IncrementalCopy {
             make_reader(source.newer, std::string(nbd::kDirtyBitmapPrefix) + source.older.name())),
         newer_(make_reader(source.newer, std::string(nbd::kAllocationContext))),
         older_(make_reader(source.older, std::string(nbd::kAllocationContext))),
-        writer_(path, source.newer.size_bytes()) {}
+        path_(path),
+        writer_(path, source.newer.size_bytes()),
+        checksum_(writer_.get_cluster_size()) {}
 
   Result<std::uint64_t> run(ProgressBar& progress) {
     const std::uint64_t size_bytes = source_.newer.size_bytes();
@@ -41,7 +76,8 @@ class IncrementalCopy {
       }
     }
     CATENA_RETURN_IF_ERROR(finish_reads());
-    CATENA_RETURN_IF_ERROR(writer_.finish(source_.backing_name, source_.backing_format));
+    CATENA_RETURN_IF_ERROR(writer_.finish());
+    CATENA_RETURN_IF_ERROR(verify_file());
     return read_bytes_;
   }
 
@@ -78,6 +114,7 @@ class IncrementalCopy {
       }
       CATENA_RETURN_IF_ERROR(finish_reads());
       writer_.add_zeroes(zero_range);
+      checksum_.add_zeroes(zero_range);
     }
     for (; next_data != data.end(); ++next_data) {
       CATENA_RETURN_IF_ERROR(queue_reads(*next_data));
@@ -102,9 +139,32 @@ class IncrementalCopy {
     CATENA_ASSIGN_OR_RETURN(const std::vector<std::string> data, newer_.read_ranges(reads_));
     for (std::size_t index = 0; index < data.size(); ++index) {
       CATENA_RETURN_IF_ERROR(writer_.add_data(reads_[index].begin, to_bytes(data[index])));
+      checksum_.add_data(reads_[index].begin, data[index]);
       read_bytes_ += data[index].size();
     }
     reads_.clear();
+    return {};
+  }
+
+  // QEMU interprets the tables, as it does in a restore.
+  Status verify_file() const {
+    CATENA_ASSIGN_OR_RETURN(const auto extents, map_image(path_, "qcow2"));
+    std::ifstream file(path_, std::ios::binary);
+    OverlayChecksum checksum(writer_.get_cluster_size());
+    for (const auto& [range, depth, file_offset] : extents.value_or(std::vector<ImageExtent>())) {
+      if (!file_offset) {
+        checksum.add_zeroes(range);
+        continue;
+      }
+      for (std::uint64_t offset = range.begin; offset < range.end; offset += kMaxReadBytes) {
+        checksum.add_data(offset, read_bytes(file, *file_offset + offset - range.begin,
+                                             std::min(kMaxReadBytes, range.end - offset)));
+      }
+    }
+    if (checksum != checksum_) {
+      return make_error(ErrorCode::kCorruption, "'{}' differs from what was written to it",
+                        path_.string());
+    }
     return {};
   }
 
@@ -112,7 +172,9 @@ class IncrementalCopy {
   NbdReader changes_;
   NbdReader newer_;
   NbdReader older_;
+  std::filesystem::path path_;
   Qcow2Writer writer_;
+  OverlayChecksum checksum_;
   std::vector<Interval> reads_;
   std::uint64_t read_bytes_ = 0;
 };

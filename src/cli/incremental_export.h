@@ -13,8 +13,6 @@ struct IncrementalExport {
   SocketAddress gateway;
   admin::SnapshotInfo older;
   admin::SnapshotInfo newer;
-  std::string backing_name;  // May be empty.
-  std::string backing_format;
   Duration reconnect_timeout{};
 };
 
@@ -22,7 +20,8 @@ struct IncrementalExport {
 std::string get_pinned_name(const admin::SnapshotInfo& snapshot);
 
 // Replaces the file at `path` with a qcow2 overlay, which makes an image of the older snapshot one
-// of the newer. Returns the number of bytes that it has read.
+// of the newer, and reads it back. It has no backing file yet. Returns the number of bytes that it
+// has read from the snapshot.
 Result<std::uint64_t> write_incremental_image(const IncrementalExport& source,
                                               const std::filesystem::path& path,
                                               ProgressBar& progress);

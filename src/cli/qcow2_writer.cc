@@ -5,11 +5,11 @@
 #include "base/block.h"
 #include "base/file.h"
 #include "cli/image_bytes.h"
+#include "cli/qcow2_header.h"
 
 namespace catena {
 namespace {
 
-constexpr std::uint32_t kMagic = 0x514649FB;
 constexpr std::uint32_t kVersion = 3;
 constexpr std::uint32_t kHeaderSize = 104;
 constexpr std::uint32_t kReferenceCountOrder = 4;  // 16 bits.
@@ -17,26 +17,12 @@ constexpr std::uint64_t kReferenceCountSize = 2;
 constexpr std::uint64_t kEntrySize = 8;
 constexpr std::uint64_t kCopiedFlag = std::uint64_t{1} << 63U;
 constexpr std::uint64_t kZeroFlag = 1;
-constexpr std::uint32_t kBackingFormatExtension = 0xE2792ACA;
-constexpr std::uint32_t kOverlayExtension = 0x43544E41;  // Catena's own, without data.
 // Small clusters keep the file as small as the change. QEMU limits the L1 and the reference count
 // table, so a larger volume needs larger ones.
 constexpr std::uint64_t kMaxSizeForSmallClusters = 4 * kTiB;
 constexpr std::uint32_t kSmallClusterBits = 12;
 constexpr std::uint32_t kLargeClusterBits = 14;
 constexpr std::uint32_t kDefaultClusterBits = 16;
-
-void append_big_endian(std::string& bytes, std::uint64_t value, std::size_t length) {
-  while (length-- > 0) {
-    bytes += static_cast<char>(value >> (8 * length));
-  }
-}
-
-void append_extension(std::string& header, std::uint32_t type, const std::string& data) {
-  append_big_endian(header, type, 4);
-  append_big_endian(header, data.size(), 4);
-  header.append(data).append((8 - (data.size() % 8)) % 8, '\0');
-}
 
 std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t divisor) {
   return (value + divisor - 1) / divisor;
@@ -131,24 +117,16 @@ Interval Qcow2Writer::append_reference_counts() {
   return {offset, file_size_};
 }
 
-Status Qcow2Writer::finish(const std::string& backing_name, const std::string& backing_format) {
+Status Qcow2Writer::finish() {
   flush_table();
   const std::uint64_t l1_offset = append_table(l1_table_);
   const Interval counts = append_reference_counts();
-  std::string extensions;
-  if (kind_ == Kind::kOverlay) {
-    append_extension(extensions, kOverlayExtension, "");
-  }
-  if (!backing_name.empty()) {
-    append_extension(extensions, kBackingFormatExtension, backing_format);
-  }
-  append_extension(extensions, 0, "");
   std::string header;
   for (const auto& [value, length] : std::initializer_list<std::pair<std::uint64_t, std::size_t>>{
-           {kMagic, 4},
+           {Qcow2Header::kMagic, 4},
            {kVersion, 4},
-           {backing_name.empty() ? 0 : kHeaderSize + extensions.size(), 8},
-           {backing_name.size(), 4},
+           {0, 8},  // No backing file.
+           {0, 4},
            {cluster_bits_, 4},
            {size_bytes_, 8},
            {0, 4},  // No encryption.
@@ -161,20 +139,16 @@ Status Qcow2Writer::finish(const std::string& backing_name, const std::string& b
   header.resize(kHeaderSize - 8);  // No internal snapshots and no features.
   append_big_endian(header, kReferenceCountOrder, 4);
   append_big_endian(header, kHeaderSize, 4);
-  file_.seekp(0) << header << extensions << backing_name;
+  file_.seekp(0) << header;
   file_.close();
-  return check_file();
+  CATENA_RETURN_IF_ERROR(check_file());
+  return kind_ == Kind::kOverlay
+             ? extend_qcow2_header(path_, {.extensions = {{Qcow2Extension::kOverlay, ""}}})
+             : Status();
 }
 
 Status Qcow2Writer::check_file() const {
   return file_.fail() ? make_file_error("write", path_) : Status();
-}
-
-bool is_unchained_overlay(std::ifstream& file) {
-  constexpr std::uint64_t kBackingNameOffset = 8;
-  return read_big_endian(file, 0, 4) == kMagic &&
-         read_big_endian(file, kBackingNameOffset, 8) == 0 &&
-         read_big_endian(file, kHeaderSize, 4) == kOverlayExtension;
 }
 
 }  // namespace catena

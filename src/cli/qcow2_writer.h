@@ -15,8 +15,6 @@ namespace catena {
 // aligned to get_cluster_size() and ascend.
 class Qcow2Writer {
  public:
-  static constexpr std::size_t kMaxBackingNameSize = 1023;
-
   // A standalone image has no backing file, and QEMU's default cluster size.
   enum class Kind : std::uint8_t { kOverlay, kStandalone };
 
@@ -27,8 +25,8 @@ class Qcow2Writer {
   [[nodiscard]] std::uint64_t get_cluster_size() const { return std::uint64_t{1} << cluster_bits_; }
   Status add_data(std::uint64_t offset, ByteSpan data);
   void add_zeroes(Interval range);
-  // With an empty `backing_name`, `qemu-img rebase -u` must add one.
-  Status finish(const std::string& backing_name, const std::string& backing_format);
+  // The image has no backing file yet.
+  Status finish();
 
  private:
   void set_entry(std::uint64_t offset, std::uint64_t entry);
@@ -50,8 +48,5 @@ class Qcow2Writer {
   std::vector<std::uint64_t> l2_table_;  // Empty, or that of l1_index_.
   std::uint64_t l1_index_ = 0;
 };
-
-// Returns whether the file is from Qcow2Writer and has no backing file yet.
-bool is_unchained_overlay(std::ifstream& file);
 
 }  // namespace catena

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "base/assign_or_return.h"
 #include "base/block.h"
 #include "base/file.h"
 #include "cli/image_bytes.h"
+#include "cli/image_map.h"
 #include "cli/qcow2_writer.h"
-#include "cli/qemu_img.h"
 
 namespace catena {
 namespace {
@@ -24,38 +23,13 @@ constexpr std::uint64_t kQcow2BytesPerQuery = 32 * kMiB;
 
 bool is_zero(std::string_view bytes) { return bytes.find_first_not_of('\0') == std::string::npos; }
 
-struct ImageExtent {
-  Interval range;
-  std::uint64_t file_offset = 0;
-};
-
-// Returns the parts that have data, in ascending order, or nullopt if one has no place in the file.
-Result<std::optional<std::vector<ImageExtent>>> map_image(const std::filesystem::path& path,
-                                                          const std::string& format) {
-  CATENA_ASSIGN_OR_RETURN(const std::string output,
-                          run_qemu_img({"map", "--output=json", "-f", format, path}));
-  std::vector<ImageExtent> extents;
-  // Parsing the whole list at once would take 20 times the memory.
-  for (std::size_t begin = 0; (begin = output.find('{', begin)) != std::string::npos; ++begin) {
-    const auto entry = nlohmann::json::parse(
-        output.substr(begin, output.find('}', begin) + 1 - begin), nullptr, false);
-    if (!entry.is_object() || (!entry.value("zero", false) && !entry.contains("offset"))) {
-      return std::nullopt;
-    }
-    if (!entry.value("zero", false)) {
-      const std::uint64_t start = entry.at("start");
-      extents.push_back(
-          {{start, start + entry.at("length").get<std::uint64_t>()}, entry["offset"]});
-    }
-  }
-  return extents;
-}
-
 // Compares an image with the ascending data of a volume, and with zeroes in between.
 class ImageComparer {
  public:
-  ImageComparer(const std::filesystem::path& path, std::vector<ImageExtent> extents)
-      : file_(path, std::ios::binary), extents_(std::move(extents)) {}
+  ImageComparer(std::span<const std::filesystem::path> paths, std::vector<ImageExtent> extents)
+      : files_(paths.begin(), paths.end()), extents_(std::move(extents)) {
+    std::erase_if(extents_, [](const ImageExtent& extent) { return !extent.file_offset; });
+  }
 
   void compare_data(std::uint64_t offset, std::string_view data) {
     compare_zeroes(offset);
@@ -73,7 +47,7 @@ class ImageComparer {
   }
 
   [[nodiscard]] bool is_equal() const { return is_equal_; }
-  [[nodiscard]] bool has_read_error() const { return has_read_error_ || !file_.is_open(); }
+  [[nodiscard]] bool has_read_error() const { return has_read_error_; }
 
  private:
   // Visits the image's data from the previous `end` up to this one.
@@ -83,15 +57,16 @@ class ImageComparer {
       ImageExtent& extent = extents_[index_];
       const std::uint64_t length =
           std::min(std::min(extent.range.end, end) - extent.range.begin, kMaxReadBytes);
-      visit(extent.range.begin, read_bytes(file_, extent.file_offset, length));
-      has_read_error_ = has_read_error_ || file_.bad();
+      std::ifstream& file = files_.at(extent.depth);
+      visit(extent.range.begin, read_bytes(file, *extent.file_offset, length));
+      has_read_error_ = has_read_error_ || file.bad() || !file.is_open();
       extent.range.begin += length;
-      extent.file_offset += length;
+      *extent.file_offset += length;
       index_ += extent.range.begin == extent.range.end ? 1 : 0;
     }
   }
 
-  std::ifstream file_;
+  std::vector<std::ifstream> files_;
   std::vector<ImageExtent> extents_;
   std::size_t index_ = 0;
   bool is_equal_ = true;
@@ -195,17 +170,18 @@ Status SparseTransfer::write_qcow2_image(const std::filesystem::path& path, Prog
       },
       progress));
   CATENA_RETURN_IF_ERROR(flush_cluster());
-  return writer.finish("", "");
+  return writer.finish();
 }
 
-Result<std::optional<bool>> SparseTransfer::compare_image(const std::filesystem::path& path,
-                                                          const std::string& format,
-                                                          ProgressBar& progress) {
+Result<std::optional<bool>> SparseTransfer::compare_image(
+    std::span<const std::filesystem::path> paths, const std::string& format,
+    ProgressBar& progress) {
+  const std::filesystem::path& path = paths.front();
   CATENA_ASSIGN_OR_RETURN(auto extents, map_image(path, format));
   if (!extents) {
     return std::nullopt;
   }
-  ImageComparer comparer(path, *std::move(extents));
+  ImageComparer comparer(paths, *std::move(extents));
   CATENA_RETURN_IF_ERROR(visit_data(
       [&](std::uint64_t offset, const std::string& data) {
         comparer.compare_data(offset, data);

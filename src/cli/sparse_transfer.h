@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "base/error.h"
@@ -25,9 +26,9 @@ class SparseTransfer {
   // Replaces the content of the existing file at `path`.
   Status write_image(const std::filesystem::path& path, const std::string& format,
                      ProgressBar& progress);
-  // Returns whether the regular file at `path`, followed by zeroes, equals the volume. Returns
-  // nullopt for an image with compressed data.
-  Result<std::optional<bool>> compare_image(const std::filesystem::path& path,
+  // Returns whether the image, followed by zeroes, equals the volume. `paths` are its regular file
+  // and then its backing files. Returns nullopt for an image with compressed data.
+  Result<std::optional<bool>> compare_image(std::span<const std::filesystem::path> paths,
                                             const std::string& format, ProgressBar& progress);
 
  private:

@@ -1,4 +1,4 @@
-"""`volume export` without --force must yield a state that the volume had, or fail."""
+"""`volume export` must yield a state that the volume had, or fail."""
 import contextlib
 import os
 import pathlib
@@ -17,12 +17,12 @@ VOLUME_SIZE = 48 * MIB
 LAST_BLOCK = VOLUME_SIZE // BLOCK_SIZE - 1
 
 
-def start_export(cluster, path):
+def start_export(cluster, path, *options):
     """Returns the export's process once it has copied the first block of volume v."""
     process = subprocess.Popen(
         [cluster.binary, "volume", "export", "v", path, "--gateway", "gateway-1", "--cluster",
-         cluster.directory / "cluster.toml"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-        text=True)
+         cluster.directory / "cluster.toml", *options], stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT, text=True)
     cluster.exit_stack.callback(process.kill)
 
     def has_copied_first_block():
@@ -68,6 +68,24 @@ def test_export_detects_writer_during_copy(slow_volume_cluster, tmp_path, does_w
         state = (chr(image[0]), chr(image[-1]))
         assert state in [("A", "A"), ("B", "A"), ("B", "B")], (
             f"the volume never had (first block, last block)={state}: output={output!r}")
+
+
+def test_forced_export_of_written_volume_keeps_the_previous_image(slow_volume_cluster, tmp_path):
+    cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
+    path.write_bytes(b"previous")
+    writer = cluster.connect_client("v", "gateway-2")
+    writer.write_data(make_block("A"), 0)
+    require_condition(
+        wait_until(lambda: cluster.run_json("volume", "show", "v")["attached_gateways"], 30),
+        "the volume is not reported as attached")
+    process = start_export(cluster, path, "--force")
+    with pause_qemu_img(process, "convert", "wchar", 0):
+        writer.write_data(make_block("B"), 0)
+        writer.write_data(make_block("B"), LAST_BLOCK)
+
+    output = process.communicate(timeout=COMMAND_TIMEOUT)[0]
+    assert process.returncode == 1, f"output={output!r}"
+    assert path.read_bytes() == b"previous"
 
 
 @contextlib.contextmanager

@@ -6,7 +6,7 @@
 - A chain named `.img` restored the bytes of the qcow2 container, and a name with a colon did not restore at all.
 - With the docs' weekday names, `--since --force` in the second week replaced the only full image by an overlay on itself.
 - The docs' commands deleted the old snapshot after a failed export.
-- `volume import` took an increment after `qemu-img rebase -u -b ''` (a lead from code review).
+- `volume import` took an increment after `qemu-img rebase -u -b ''` or `amend` (found by another tester).
 
 **Cause.** The backing format came from the name, while an increment is qcow2 under any name. `FILE` was compared only with the first backing file. Nothing
 checked the base's content. The import expected Catena's header extension to be the first, and QEMU reorders them.

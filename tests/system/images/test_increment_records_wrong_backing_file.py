@@ -1,19 +1,4 @@
-"""`snapshot export --since --backing` succeeds with a chain that restores wrongly or not at all.
-
-Promise: the overlay, on the image of the older snapshot, equals the snapshot.
-
-What goes wrong, although --backing names the right image and every export exits with 0:
-- An increment is qcow2 under any name without a known extension, such as `tue.img` or `vm1-tue`.
-  The next increment records it as `raw`. The documented restore then succeeds, and the unchanged
-  blocks of the restored volume hold the bytes of the qcow2 container, or zeroes. The same follows
-  a full export with `--format qcow2` to such a name.
-- A name with a colon, such as a time of day, is recorded unchanged. QEMU takes its start for a
-  protocol, so the documented restore fails.
-
-Cause: export_changes (src/cli/image_commands.cc) takes the backing format from the name alone,
-while check_incremental_options accepts any unknown extension for a qcow2 file.
-Qcow2Writer::finish stores the name without a leading `./`.
-"""
+"""The documented restore of a chain of increments equals the snapshot, whatever their names."""
 import os
 
 import pytest
@@ -24,7 +9,6 @@ SNAPSHOTS = ["mon", "tue", "wed"]
 SIZE_BYTES = 4 * MIB
 
 
-@pytest.mark.open_bug("colon", "format_option", "img_extension")
 @pytest.mark.parametrize("name_pattern, full_options", [
     pytest.param("vm1-{}.img", [], id="img_extension"),
     pytest.param("vm1-{}", ["--format", "qcow2"], id="format_option"),

@@ -1,15 +1,4 @@
-"""`snapshot export --since --force` replaces a file of its own backing chain.
-
-Promise: the overlay, on the image of the older snapshot, equals the snapshot.
-
-What goes wrong: docs/backup.md names the files after weekdays. In the second week the export is
-refused with "exists: pass --force to replace it". With --force it exits with 0, and replaces the
-only full image by an overlay whose chain leads back to itself. No backup of that volume can be
-restored any more, although --backing named the right image.
-
-Cause: check_incremental_options (src/cli/image_commands.cc) compares FILE only with the file that
---backing names, and not with the rest of that file's chain.
-"""
+"""`snapshot export --since --force` replaces no file of its own backing chain."""
 import os
 
 import pytest
@@ -19,7 +8,6 @@ from cluster import MIB, run_program
 SIZE_BYTES = 4 * MIB
 
 
-@pytest.mark.open_bug("reused_name")
 @pytest.mark.parametrize("last_name", ["mon", "wed"], ids=["reused_name", "control"])
 def test_previous_backup_survives_the_next_export(cluster, work_directory, last_name):
     cluster.run_command("volume", "create", "vm1", "--size", SIZE_BYTES)

@@ -147,6 +147,7 @@ def test_force_replaces_no_image_that_an_increment_needs(cluster, chain_director
 def test_import_after_removal_of_the_backing_file(cluster, chain_directory, is_unsafe):
     increment = chain_directory / "b.qcow2"
     run_program("qemu-img", "rebase", *(["-u"] if is_unsafe else []), "-b", "", increment)
+    run_program("qemu-img", "amend", "-o", "lazy_refcounts=on", increment)
     if is_unsafe:
         assert "holds only the changes" in cluster.run_failing("volume", "import", "r", increment)
     else:

@@ -140,6 +140,7 @@ void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
   status.set_written_bytes(get_written_blocks() * kBlockSize);
   status.set_attachment_sequence(get_attachment_sequence());
   if (!sessions_) {
+    status.set_last_write_index(state_.last_write_index);
     if (state_.owner.number != 0) {
       *status.mutable_owner() = describe_owner();
       status.add_session_gateways(status.owner().gateway());

@@ -341,7 +341,7 @@ class MissedChainTest : public FreshnessTest {
   }
 
   // The first two members keep running, and never learn of the chain that they have left.
-  std::vector<NodeId> rebuild_without_later_chain() {
+  std::vector<NodeId> leave_former_members() {
     EXPECT_EQ(execute_request("pause_recovery {}"), "");
     cluster_->get_network().isolate(chain_[0]);
     cluster_->get_network().isolate(chain_[1]);
@@ -350,8 +350,37 @@ class MissedChainTest : public FreshnessTest {
     const std::vector<NodeId> later_chain = get_chain();
     EXPECT_EQ(later_chain.size(), 2);
     cluster_->stop_node(kFirstGateway, StopMode::kPowerLoss);
+    return later_chain;
+  }
+
+  std::vector<NodeId> rebuild_without_later_chain() {
+    const std::vector<NodeId> later_chain = leave_former_members();
     rebuild_without(later_chain);
     return later_chain;
+  }
+
+  void restart_on_blank_disk(NodeId server) {
+    cluster_->stop_node(server, StopMode::kPowerLoss);
+    cluster_->erase_disk(server);
+    cluster_->start_node(server);
+  }
+
+  // No stamp proves the disk of `witness`, which has every write.
+  void adopt_and_confirm(NodeId witness) {
+    start_servers_except({});
+    ASSERT_EQ(execute_request("rebuild {}"), "");
+    EXPECT_EQ(confirm_witness(witness, kAcceptLoss), "");
+    cluster_->start_node(kFirstGateway);
+    get_guest().restart();
+    workload_->wait_until_idle("connection");
+    workload_->read_volumes();
+  }
+
+  void expect_wait_under_new_leader() {
+    cluster_->get_metadata_cluster().depose_leader();
+    world_.run_for(20min);  // Beyond the hold-down.
+    EXPECT_FALSE(has_resumed());
+    EXPECT_THAT(explain_volume().reason(), HasSubstr("may have moved"));
   }
 };
 
@@ -364,6 +393,62 @@ TEST_F(MissedChainTest, RunningFormerMembersWaitForTwoMissingServers) {
   start_servers_except({});
   ASSERT_EQ(execute_request("rebuild {}"), "");
   expect_every_write();
+}
+
+TEST_F(MissedChainTest, NewLeaderWaitsForServersThatHaveReportedALaterChain) {
+  const std::vector<NodeId> later_chain = rebuild_without_later_chain();
+  start_servers_except({});
+  for (const NodeId server : later_chain) {
+    cluster_->stop_node(server, StopMode::kPowerLoss);
+  }
+  expect_wait_under_new_leader();
+  start_servers_except({});
+  ASSERT_EQ(execute_request("rebuild {}"), "");
+  expect_every_write();
+}
+
+TEST_F(MissedChainTest, ReportedLaterChainNeedsAnAcceptedLossOnceItsDisksAreLost) {
+  const std::vector<NodeId> later_chain = rebuild_without_later_chain();
+  start_servers_except({});
+  cluster_->get_monitor().discard_history(1);
+  std::ranges::for_each(later_chain, [this](NodeId server) { restart_on_blank_disk(server); });
+  world_.run_for(10s);
+  ASSERT_EQ(execute_request("rebuild {}"), "");
+  expect_wait_under_new_leader();
+  EXPECT_EQ(confirm_witness(chain_[0], kAcceptLoss), "");
+  expect_recorded_loss();
+}
+
+TEST_F(MissedChainTest, BlankServerOutsideTheAdoptedChainCountsAsMissing) {
+  const std::vector<NodeId> later_chain = leave_former_members();
+  restart_on_blank_disk(later_chain[1]);
+  rebuild_without({later_chain[0]});
+  expect_wait_under_new_leader();
+  adopt_and_confirm(later_chain[0]);
+}
+
+TEST_F(MissedChainTest, ServersThatFirstStartOnBlankDisksStayMissed) {
+  const std::vector<NodeId> later_chain = rebuild_without_later_chain();
+  for (const NodeId server : later_chain) {
+    images_.push_back(cluster_->get_node(server).image);
+    restart_on_blank_disk(server);
+  }
+  world_.run_for(10s);
+  expect_wait_under_new_leader();
+  for (std::size_t index = 0; index < later_chain.size(); ++index) {
+    cluster_->stop_node(later_chain[index], StopMode::kPowerLoss);
+    cluster_->get_node(later_chain[index]).image = images_[index];
+  }
+  adopt_and_confirm(later_chain[0]);
+}
+
+TEST_F(MissedChainTest, OnlyMissedServerNeedsNoRebuildAfterItsDiskIsReplaced) {
+  rebuild_without({chain_[2]});
+  restart_on_blank_disk(chain_[2]);
+  complete_write(kFirstBlock);
+  check_healing();
+  EXPECT_EQ(get_cluster_status(*cluster_).problems_size(), 0);
+  EXPECT_FALSE(get_record().has_data_loss());
 }
 
 TEST_F(MissedChainTest, RemovalOfTheLastMissingServerNeedsAnAcceptedLoss) {

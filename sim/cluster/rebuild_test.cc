@@ -193,6 +193,24 @@ TEST_F(RebuildTest, EmptyOutdatedReplicaOfAMissedVolumeIsNoLeftover) {
   adopt_missed_volume();
 }
 
+TEST_F(RebuildTest, UnfinishedCreationOfARestoredStoreIsNotPlacedAnew) {
+  start_cluster(kSixServers);
+  workload_->create_volume(kVolumeBlocks, {kFirstGateway}, {});
+  ASSERT_TRUE(world_.run_until([this] { return has_volume("v1"); }, 10s));
+  const MetadataBatch backup = save_store();
+  ASSERT_EQ(cluster_->get_metadata().find_volume(1)->volume().epoch(), 0);
+  workload_->wait_until_idle("volume creation");
+  complete_write(kFirstBlock);
+  world_.run_for(3s);
+  stop_nodes(get_chain());
+  restore_store(backup);
+  cluster_->get_monitor().allow_outdated_record(1);
+  ASSERT_EQ(rebuild_store(true), "");
+
+  expect_read_to_wait(30s);
+  adopt_missed_volume();
+}
+
 TEST_F(RebuildTest, GatewayWithAnOutdatedChainDoesNotProveADeletion) {
   const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
   cluster_->get_network().isolate(kFirstGateway);
@@ -818,6 +836,16 @@ TEST_P(RandomRebuildTest, NoWriteIsLostOnceAllServersHaveReturned) {
   rebuild_store(random.draw_chance(0.8));
   get_guest().write({kSectorsPerBlock, 2 * kSectorsPerBlock});
   world_.run_for(60s);
+  // Missed servers return, fail again and meet elections.
+  for (std::uint64_t round = random.draw_below(4); round > 0; --round) {
+    for (const NodeId server : servers) {
+      random.draw_chance(0.4) ? stop_nodes({server}) : cluster_->start_node(server);
+    }
+    if (random.draw_chance(0.7)) {
+      cluster_->get_metadata_cluster().depose_leader();
+    }
+    world_.run_for(random.draw_choice<Duration>({1s, 20s}));
+  }
 
   start_servers();
   world_.run_for(5s);
@@ -827,6 +855,7 @@ TEST_P(RandomRebuildTest, NoWriteIsLostOnceAllServersHaveReturned) {
   check_healing();
   EXPECT_TRUE(has_volume("v1"));
   EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
+  EXPECT_FALSE(cluster_->get_metadata().find_volume(1)->volume().has_data_loss());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRebuildTest, ::testing::Range(0, 100));

@@ -327,6 +327,54 @@ TEST_F(RollbackTest, OnlyFullReplicaStaysValidThroughAnyNumberOfRollbacks) {
   check_healing();
 }
 
+TEST_F(RollbackTest, OldDiskFromBetweenMergedRollbacksCausesNoLoss) {
+  const NodeId server = start_with_volume().front();
+  std::vector<DiskImage> images;
+  for (int round = 0; round < 12; ++round) {
+    world_.run_for(3s);
+    stop_servers();
+    images.push_back(cluster_->get_node(server).image);
+    start_servers();
+    complete_write(kFirstBlock);
+    wait_until_healthy(*cluster_);
+  }
+  cluster_->get_monitor().discard_history(1);  // Such a disk is emptied, and copied anew.
+  for (DiskImage& image : images) {
+    restart_on_disk(server, std::move(image));
+    complete_write(kFirstBlock);
+    wait_until_healthy(*cluster_);
+    ASSERT_FALSE(get_record().has_data_loss());
+  }
+  check_healing();
+}
+
+TEST_F(RollbackTest, EpochThatOnlyAMissedServerHasActivatedCausesNoLoss) {
+  const std::vector<NodeId> chain = start_with_volume();
+  cluster_->stop_node(chain[0], StopMode::kCrash);
+  cluster_->start_node(chain[0]);
+  const Epoch epoch = get_record().epoch();
+  ASSERT_TRUE(world_.run_until([&] { return get_record().epoch() != epoch; }, 10s));
+  for (const NodeId server : {chain[1], chain[2]}) {
+    cluster_->get_network().isolate(server);
+  }
+  world_.run_for(100ms);
+  stop_config_service();
+  cluster_->stop_node(chain[0], StopMode::kCrash);
+  world_.run_for(2 * cluster_->get_options().network.connection_timeout);
+  cluster_->get_network().heal();
+  cluster_->roll_back_metadata({});
+  cluster_->get_monitor().discard_history(1);  // The missed server is emptied, and copied anew.
+  start_config_service();
+  world_.run_for(5s);
+  ASSERT_TRUE(execute_request("rebuild { force: true }"));
+  complete_write(kFirstBlock);
+  ASSERT_NE(get_record().rollbacks(0).unserved_epoch(), 0);
+
+  start_servers();
+  check_healing();
+  EXPECT_FALSE(get_record().has_data_loss());
+}
+
 // The first change after the confirmation fails, and no guest asks for another.
 TEST_F(RollbackTest, ConfirmationResumesAnIdleVolumeAfterAFailedChange) {
   const std::vector<NodeId> chain = start_with_volume();

@@ -131,6 +131,15 @@ proto::Rollback& ChangeCoordinator::set_rollback(LogIndex last_valid_index) {
   rollback.set_epoch(epoch_);
   rollback.set_previous_epoch(record_->epoch());
   rollback.set_last_index(last_valid_index);
+  for (const Participant& participant : participants_) {
+    if (is_witness(participant, record_->epoch())) {
+      const Epoch epoch = participant.report->status().prepared_epoch();
+      if (epoch > record_->epoch() &&
+          (rollback.unserved_epoch() == 0 || epoch < rollback.unserved_epoch())) {
+        rollback.set_unserved_epoch(epoch);
+      }
+    }
+  }
   return rollback;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "config/api/server_skip.h"
+#include "config/catalog/missed_servers.h"
 #include "config/rebuild/missed_specs.h"
 
 namespace catena::config {
@@ -206,7 +207,8 @@ void Leader::start_rebuild(bool is_forced, AdminCallback callback) {
                         "a majority of the servers has not reported; start them or use --force"));
     return;
   }
-  if (catalog_.get_phase() == LeaderPhase::kActive && zone_.chains.unknown_volumes.empty()) {
+  if (catalog_.get_phase() == LeaderPhase::kActive &&
+      list_servers_awaiting_rebuild(catalog_).empty()) {
     callback(make_error(ErrorCode::kFailedPrecondition,
                         "the config store at revision={} is current and needs no rebuild",
                         zone_.committed.get_cluster().revision()));

@@ -1,6 +1,7 @@
 #include "config/leader_components.h"
 
 #include "base/probe.h"
+#include "config/catalog/missed_servers.h"
 
 namespace catena::config {
 namespace {
@@ -16,9 +17,8 @@ void update_server_record(proto::ServerRecord& record, const proto::Registration
     if (record.disk_id() != 0 && record.disk_id() != registration.disk_id()) {
       count_probe("config.new_disk");
     }
+    record_return(record, registration);
     record.set_disk_id(registration.disk_id());
-    record.clear_is_missed_by_rebuild();
-    record.clear_missed_volume_id();  // Its replicas, which are applied next, may set it again.
     record.set_capacity_bytes(registration.space().capacity_bytes());
   }
 }
@@ -74,7 +74,7 @@ void LeaderComponents::apply_registration(NodeId server, const proto::Registrati
   if (registration.disk_id() == 0) {
     health.mark_disk_failed(server);
   }
-  const bool was_missed = health.get_server(server).record.is_missed_by_rebuild();
+  const bool was_missed = is_missed_server(health.get_server(server).record);
   catalog.change_server(
       server, [&](proto::ServerRecord& record) { update_server_record(record, registration); });
   commands.handle_registration(server);

@@ -216,10 +216,8 @@ struct Volume {
   // Whether `replica` has the only copy of writes whose loss nobody has accepted. It is then
   // neither emptied nor deleted.
   [[nodiscard]] bool is_preserved(const Replica& replica) const {
-    const proto::Rollback* rollback =
-        find_discarding_rollback(replica.get_log_position(), rollbacks);
-    return !replica.is_member() && rollback != nullptr && !rollback->is_assumed() &&
-           rollback->epoch() > accepted_loss_epoch;
+    const proto::Rollback* rollback = find_proven_rollback(replica.get_log_position(), rollbacks);
+    return !replica.is_member() && rollback != nullptr && rollback->epoch() > accepted_loss_epoch;
   }
   [[nodiscard]] bool needs_reordering() const { return is_healthy && reordering.epoch == epoch; }
   // Lower is more urgent. `copies` is the number of copies that the volume counts as having.

@@ -7,7 +7,29 @@
 namespace catena {
 namespace {
 
-constexpr int kMaxRollbackCount = 8;  // They are part of each replica's 4 KiB of metadata.
+constexpr int kMaxRollbackCount = 8;  // They are part of each replica's metadata.
+
+// A Prepare of a rollback's epoch or a later one, complete or not, has checked the replica.
+bool precedes(const LogPosition& position, const proto::Rollback& rollback) {
+  return std::max(position.prepared_epoch, position.known_epoch) < rollback.epoch();
+}
+
+// An epoch acknowledges writes only once every member has activated it.
+bool has_discarded_write(const LogPosition& position, const proto::Rollback& rollback) {
+  return position.commit_index > rollback.last_index() ||
+         (position.known_epoch > rollback.previous_epoch() &&
+          position.known_epoch != rollback.unserved_epoch());
+}
+
+void merge_rollbacks(const proto::Rollback& earlier, proto::Rollback& later) {
+  Rollbacks ends;
+  *ends.Add() = earlier.merged_ends().empty() ? earlier : *earlier.merged_ends().begin();
+  *ends.Add() = later.merged_ends().empty() ? later : *later.merged_ends().rbegin();
+  later.mutable_merged_ends()->Swap(&ends);
+  later.set_previous_epoch(std::min(earlier.previous_epoch(), later.previous_epoch()));
+  later.set_last_index(std::min(earlier.last_index(), later.last_index()));
+  later.set_is_assumed(earlier.is_assumed() && later.is_assumed());
+}
 
 }  // namespace
 
@@ -29,12 +51,37 @@ LogPosition get_log_position(const proto::ReplicaStatus& status) {
 const proto::Rollback* find_discarding_rollback(const LogPosition& position,
                                                 const Rollbacks& rollbacks) {
   const auto first = std::ranges::find_if(rollbacks, [&](const proto::Rollback& rollback) {
-    // A Prepare of the rollback's epoch or a later one, complete or not, has checked the replica.
-    return std::max(position.prepared_epoch, position.known_epoch) < rollback.epoch() &&
-           (position.known_epoch > rollback.previous_epoch() ||
-            position.commit_index > rollback.last_index());
+    return precedes(position, rollback) && (position.known_epoch > rollback.previous_epoch() ||
+                                            position.commit_index > rollback.last_index());
   });
   return first == rollbacks.end() ? nullptr : &*first;
+}
+
+const proto::Rollback* find_proven_rollback(const LogPosition& position,
+                                            const Rollbacks& rollbacks) {
+  const auto get_evidence = [](const proto::Rollback& rollback) {
+    return rollback.is_assumed() ? nullptr : &rollback;
+  };
+  for (const proto::Rollback& rollback : rollbacks) {
+    if (!precedes(position, rollback) || !has_discarded_write(position, rollback)) {
+      continue;
+    }
+    if (rollback.merged_ends().empty()) {
+      return get_evidence(rollback);
+    }
+    if (const proto::Rollback& first = *rollback.merged_ends().begin(); precedes(position, first)) {
+      return get_evidence(first);
+    }
+    // A forgotten rollback may have discarded the write, with an accepted loss.
+    const proto::Rollback& last = *rollback.merged_ends().rbegin();
+    if (position.known_epoch < last.previous_epoch()) {
+      return nullptr;
+    }
+    if (has_discarded_write(position, last)) {
+      return get_evidence(last);
+    }
+  }
+  return nullptr;
 }
 
 bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks) {
@@ -76,11 +123,7 @@ void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback,
   };
   const int index =
       std::ranges::min(std::views::iota(1, rollbacks.size()), {}, count_affected_replicas);
-  const proto::Rollback& earlier = rollbacks[index - 1];
-  proto::Rollback& later = rollbacks[index];
-  later.set_previous_epoch(std::min(earlier.previous_epoch(), later.previous_epoch()));
-  later.set_last_index(std::min(earlier.last_index(), later.last_index()));
-  later.set_is_assumed(earlier.is_assumed() && later.is_assumed());
+  merge_rollbacks(rollbacks[index - 1], rollbacks[index]);
   rollbacks.DeleteSubrange(index - 1, 1);
 }
 

@@ -27,7 +27,11 @@ LogPosition get_log_position(const proto::ReplicaStatus& status);
 // Returns the first of `rollbacks` that may have discarded a write of the replica, or null.
 const proto::Rollback* find_discarding_rollback(const LogPosition& position,
                                                 const Rollbacks& rollbacks);
-// Returns whether there is one.
+// Returns the rollback that has certainly discarded a write of the replica, or null. An assumed
+// one proves nothing, and a merged one only through its ends.
+const proto::Rollback* find_proven_rollback(const LogPosition& position,
+                                            const Rollbacks& rollbacks);
+// Returns whether find_discarding_rollback finds one.
 bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks);
 // Also true if the replica belongs to a successor of the volume's epoch that a rebuild has missed.
 bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volume);
@@ -40,7 +44,7 @@ inline bool has_unaccepted_loss(const proto::Volume& volume) {
 
 // Adds `rollback` in the order of the epochs. Beyond a limit it merges two neighbors, which makes
 // no replica less divergent, and only one whose last epoch lies between them more so. It therefore
-// prefers two with none of the `retained` replicas between them.
+// prefers two with none of the `retained` replicas between them. See list_former_replicas.
 void append_rollback(
     Rollbacks& rollbacks, const proto::Rollback& rollback,
     const google::protobuf::RepeatedPtrField<proto::RetainedReplica>& retained = {});

@@ -69,6 +69,34 @@ TEST(RollbackTest, ReplicaStaysDivergentAfterAnyNumberOfLaterRollbacks) {
       is_divergent({.prepared_epoch = 10, .known_epoch = 10, .commit_index = 100}, rollbacks));
 }
 
+TEST(RollbackTest, MergedRollbacksProveOnlyRealLosses) {
+  Rollbacks rollbacks;
+  for (std::uint64_t round = 1; round <= 50; ++round) {
+    append_rollback(rollbacks, make_rollback(10 * round, 100 * round));
+  }
+  const auto is_proven = [&](std::uint64_t round, std::uint64_t commit_index) {
+    return find_proven_rollback({10 * round, 10 * round, commit_index}, rollbacks) != nullptr;
+  };
+
+  for (std::uint64_t round = 1; round <= 50; ++round) {
+    EXPECT_FALSE(is_proven(round, 100 * round)) << round;
+  }
+  for (const std::uint64_t round : {1, 43, 44, 50}) {
+    EXPECT_TRUE(is_proven(round, (100 * round) + 1)) << round;
+  }
+}
+
+TEST(RollbackTest, AssumedRollbackProvesNoLossAfterAMerge) {
+  Rollbacks rollbacks;
+  for (std::uint64_t round = 1; round <= 9; ++round) {
+    proto::Rollback rollback = make_rollback(10 * round, 100 * round);
+    rollback.set_is_assumed(round == 1);
+    append_rollback(rollbacks, rollback);
+    EXPECT_TRUE(is_divergent({10, 10, 101}, rollbacks));
+    EXPECT_EQ(find_proven_rollback({10, 10, 101}, rollbacks), nullptr);
+  }
+}
+
 TEST(RollbackTest, NewestRollbackStaysExactBesideRetainedReplicas) {
   Rollbacks rollbacks;
   google::protobuf::RepeatedPtrField<proto::RetainedReplica> retained;

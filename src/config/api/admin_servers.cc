@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
+#include "config/catalog/missed_servers.h"
 #include "config/chains/witness_wait.h"
 #include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
@@ -189,7 +190,10 @@ AdminResult remove_server(const AdminContext& context, const admin::RemoveServer
   context.health.discard_registration(server->id);
   context.chains.discard_registration(server->id);
   admin::Response response = set_mode(context, *server, proto::ServerRecord::REMOVED);
-  if (server->record.is_missed_by_rebuild()) {
+  if (is_missed_server(server->record)) {
+    // If it is readmitted, its earlier disk is not awaited again.
+    context.catalog.change_server(
+        server->id, [](proto::ServerRecord& record) { record.clear_is_blank_since_rebuild(); });
     context.chains.handle_missed_server_change();
   }
   return response;

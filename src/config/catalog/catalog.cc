@@ -122,17 +122,6 @@ void Catalog::set_server_mode(NodeId id, proto::ServerRecord::Mode mode,
   listener_.handle_mode_change(id);
 }
 
-std::vector<NodeId> Catalog::list_missed_servers() const {
-  std::vector<NodeId> servers;
-  for (const auto& [id, server] : servers_) {
-    if (server.record.is_missed_by_rebuild() &&
-        server.record.mode() != proto::ServerRecord::REMOVED) {
-      servers.push_back(id);
-    }
-  }
-  return servers;
-}
-
 const proto::VolumeRecord* Catalog::find_volume(VolumeId id) const {
   const auto entry = volumes_.find(id);
   return entry == volumes_.end() ? nullptr : &entry->second->record;

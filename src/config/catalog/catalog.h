@@ -104,8 +104,6 @@ class Catalog {
   // `drain_reason` is empty if an operator has chosen `mode`.
   void set_server_mode(NodeId id, proto::ServerRecord::Mode mode,
                        std::string_view drain_reason = {});
-  // Returns those that a rebuild has missed, and that have neither returned nor been removed.
-  [[nodiscard]] std::vector<NodeId> list_missed_servers() const;
 
   // Volumes. A reference to a record is valid until erase_volume. In kRolledBack their changes are
   // not committed.

@@ -70,7 +70,7 @@ TEST_F(VolumeIdsTest, EmptyReplicaOfAMissedVolumeIsNoProofOfItsDeletion) {
   leader_.apply_registration(register_server(1), registration);
   EXPECT_EQ(chains_.find_volume(5), nullptr);
   EXPECT_EQ(chains_.find_volume(7), nullptr);
-  EXPECT_EQ(chains_.unknown_volumes, absl::btree_set<VolumeId>{7});
+  EXPECT_EQ(catalog_.get_servers().begin()->second.record.missed_volume_id(), 7);
 }
 
 }  // namespace

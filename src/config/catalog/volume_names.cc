@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "config/catalog/catalog.h"
+#include "config/catalog/missed_servers.h"
 #include "config/common/admin_operation.h"
 
 namespace catena::config {
@@ -32,7 +33,7 @@ std::string make_tenant_history_name(const std::string& tenant) { return "tenant
 bool is_incomplete_name(std::string_view name) { return name.contains(kIncompleteMarker); }
 
 bool may_be_complete(const Catalog& catalog, const proto::VolumeRecord& record) {
-  return record.has_adopted_spec() && !catalog.list_missed_servers().empty();
+  return record.has_adopted_spec() && !list_missed_servers(catalog).empty();
 }
 
 std::map<std::string, std::uint64_t> list_former_names(const MetadataState& committed) {

@@ -289,7 +289,8 @@ void commit_activation(ChainTable& chains, VolumeState& volume) {
 bool can_start_change(const ChainTable& chains, const VolumeState& volume) {
   return is_between_changes(volume.phase) && !volume.decision &&
          chains.get_time() >= volume.retry_time && !chains.needs_new_term &&
-         !chains.unknown_volumes.contains(volume.id) && !is_successor_awaited(chains, volume);
+         find_later_chain_holder(chains, volume) == NodeId::kNone &&
+         !is_successor_awaited(chains, volume);
 }
 
 void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& members) {
@@ -297,7 +298,7 @@ void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& m
   CATENA_CHECK(members.size() >= kMinMemberCount && members.size() <= kMaxMemberCount,
                "volume={} is planned with member_count={}", volume.id, members.size());
   CATENA_CHECK(is_between_changes(volume.phase) && !volume.decision &&
-                   !chains.unknown_volumes.contains(volume.id),
+                   find_later_chain_holder(chains, volume) == NodeId::kNone,
                "volume={} starts a change in phase={}, or although epoch={} has a successor",
                volume.id, std::to_underlying(volume.phase), record.epoch());
   volume.change = std::make_unique<ChainChange>(
@@ -333,7 +334,8 @@ void advance_change(ChainTable& chains, VolumeState& volume) {
   const ChainChange& change = *volume.change;
   const ChangeCoordinator& coordinator = change.coordinator;
   const TimePoint now = chains.get_time();
-  if (!bind_participants(chains, volume) || chains.unknown_volumes.contains(volume.id)) {
+  if (!bind_participants(chains, volume) ||
+      find_later_chain_holder(chains, volume) != NodeId::kNone) {
     count_probe("config.change_lost_participant");
     abandon_change(chains, volume, 0ns);
     return;

@@ -121,8 +121,7 @@ class ChainTable {
   VolumeQueue queue;
   Exclusion exclusion;
   std::map<VolumeId, Blocker> blockers;
-  absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
-  bool needs_new_term = false;                // A volume has used up the epochs of this term.
+  bool needs_new_term = false;  // A volume has used up the epochs of this term.
 
  private:
   VolumeState& add_state(VolumeId id, VolumePhase phase);

@@ -8,6 +8,7 @@
 #include "config/chains/attachments.h"
 #include "config/chains/chain_change.h"
 #include "config/chains/delegated_change.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/volume_prefetch.h"
 #include "wire/codec.h"
@@ -37,15 +38,6 @@ void erase_replicas(ChainTable& chains, const ServerState& server,
   }
 }
 
-// A later leader must know it even if `server` is down by then.
-void record_missed_volume(ChainTable& chains, const ServerState& server, VolumeId id) {
-  chains.unknown_volumes.insert(id);
-  if (server.record.missed_volume_id() == 0) {
-    chains.get_mutable_catalog().change_server(
-        server.id, [id](proto::ServerRecord& record) { record.set_missed_volume_id(id); });
-  }
-}
-
 // Returns the volume of `status`. A replica of a deleted volume brings back the volume's record, so
 // that it gets a committed delete order.
 VolumeState* find_or_restore_volume(ChainTable& chains, const ServerState& server,
@@ -57,9 +49,7 @@ VolumeState* find_or_restore_volume(ChainTable& chains, const ServerState& serve
   // Even an empty replica may belong to a live volume, whose data is on servers that are missing.
   if (!chains.catalog.committed.is_tracked_id(status.volume_id()) &&
       chains.catalog.committed.find_volume(status.volume_id()) == nullptr) {
-    if (status.activated_epoch() != 0) {
-      record_missed_volume(chains, server, status.volume_id());
-    }
+    record_missed_state(chains, server, nullptr, status);
     chains.get_inventory(server.id).has_unknown_replica = true;
     return nullptr;
   }
@@ -80,15 +70,7 @@ VolumeState* apply_status(ChainTable& chains, const ServerState& server,
   if (status.has_decision()) {
     handle_decision(chains, *volume, status.decision());
   }
-  // Until the volume changes, a second rebuild can adopt the epoch that the first one missed.
-  if (volume->record.is_rebuilt() && !volume->decision &&
-      status.activated_epoch() > volume->record.volume().epoch()) {
-    count_probe("config.missed_epoch_reported");
-    record_missed_volume(chains, server, volume->id);
-    chains.blockers[volume->id] = {
-        fmt::format("{} holds a later chain, which the last rebuild missed", server.id),
-        "catena config rebuild"};
-  }
+  record_missed_state(chains, server, volume, status);
   if (const auto statuses = volume->status_collector.lock()) {
     (*statuses)[server.id] = status;
   }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+#include "config/catalog/missed_servers.h"
 #include "config/chains/witness_wait.h"
 #include "config/common/node_list.h"
 
@@ -13,19 +15,32 @@ namespace {
 struct RebuiltMembers {
   std::vector<NodeId> without_replica;  // They are reachable, and have their disks.
   NodeId holder = NodeId::kNone;
-  bool has_missed_member = false;
-  int replaced_disk_count = 0;
+  bool has_unheard_member = false;
+  std::size_t blank_count = 0;          // Of those that have reported only from another disk.
+  std::size_t replaced_disk_count = 0;  // Of the others that have another disk.
 };
+
+bool is_unheard(const ServerState& server) {
+  return server.record.is_missed_by_rebuild() ||
+         (is_missed_server(server.record) && !server.is_registered);
+}
+
+bool has_later_chain(const proto::VolumeRecord& record) {
+  return record.is_rebuilt() && record.missed_epoch() > record.volume().epoch();
+}
 
 RebuiltMembers inspect_members(const ChainTable& chains, const VolumeState& volume) {
   RebuiltMembers members;
   for (const proto::Member& member : volume.record.volume().members()) {
     const ServerState& server = chains.get_server(NodeId{member.server()});
     const ReplicaState* replica = find_replica(volume, server.id);
-    if (has_other_disk(server, member.disk_id())) {
-      ++members.replaced_disk_count;
+    if (is_unheard(server)) {
+      members.has_unheard_member = true;
+    } else if (has_other_disk(server, member.disk_id())) {
+      ++(server.record.is_blank_since_rebuild() ? members.blank_count
+                                                : members.replaced_disk_count);
     } else if (!is_commandable(server)) {
-      members.has_missed_member |= server.record.is_missed_by_rebuild();
+      continue;
     } else if (replica == nullptr || replica->prepared_epoch == 0) {
       members.without_replica.push_back(server.id);
     } else {
@@ -37,26 +52,75 @@ RebuiltMembers inspect_members(const ChainTable& chains, const VolumeState& volu
 
 }  // namespace
 
+std::vector<NodeId> list_unheard_servers(const ChainTable& chains) {
+  std::vector<NodeId> servers = list_missed_servers(chains.catalog);
+  std::erase_if(servers, [&](NodeId id) { return !is_unheard(chains.get_server(id)); });
+  return servers;
+}
+
+void record_missed_state(ChainTable& chains, const ServerState& server, const VolumeState* volume,
+                         const proto::ReplicaStatus& status) {
+  const Epoch epoch = status.activated_epoch();
+  // Once a volume has changed, a replica of a later chain is divergent instead.
+  if (volume == nullptr ? epoch == 0
+                        : !volume->record.is_rebuilt() || volume->record.volume().is_deleted() ||
+                              volume->decision || epoch <= volume->record.volume().epoch()) {
+    return;
+  }
+  if (server.record.missed_volume_id() == 0) {
+    chains.get_mutable_catalog().change_server(server.id, [&](proto::ServerRecord& record) {
+      record.set_missed_volume_id(status.volume_id());
+    });
+  }
+  if (volume != nullptr && epoch > volume->record.missed_epoch()) {
+    count_probe("config.missed_epoch_reported");
+    chains.change_volume(*volume, VolumeWrite::kPrompt,
+                         [epoch](proto::VolumeRecord& record) { record.set_missed_epoch(epoch); });
+  }
+}
+
+NodeId find_later_chain_holder(const ChainTable& chains, const VolumeState& volume) {
+  if (!has_later_chain(volume.record)) {
+    return NodeId::kNone;
+  }
+  const auto* holder = std::ranges::find_if(volume.replicas, [&](const ReplicaState& replica) {
+    const ServerState& server = chains.get_server(replica.server);
+    return replica.prepared_epoch >= volume.record.missed_epoch() &&
+           server.record.missed_volume_id() != 0 && is_commandable(server);
+  });
+  return holder == volume.replicas.end() ? NodeId::kNone : holder->server;
+}
+
 // Members that have their disks and no replica were probably ordered to delete it. Otherwise a
-// later chain includes a member that cannot tell, and has at least one more such server.
+// later chain includes a member that cannot tell, and has at least one more such server. Unless a
+// server is unheard, that chain would have lost every disk, so only blank members count.
 bool may_have_moved(const ChainTable& chains, const VolumeState& volume) {
   if (!volume.record.is_rebuilt()) {
     return false;
   }
   const RebuiltMembers members = inspect_members(chains, volume);
-  if (members.without_replica.empty() && !members.has_missed_member &&
-      members.replaced_disk_count == 0) {
+  if (has_later_chain(volume.record) || members.blank_count >= kMinMemberCount) {
+    return true;
+  }
+  if (members.without_replica.empty() && !members.has_unheard_member &&
+      members.blank_count + members.replaced_disk_count == 0) {
     return false;
   }
-  const auto missed_count = std::ranges::count_if(
-      chains.catalog.get_servers(),
-      [](const auto& entry) { return entry.second.record.is_missed_by_rebuild(); });
-  return missed_count != 0 &&
-         (!members.without_replica.empty() ||
-          std::cmp_greater_equal(missed_count + members.replaced_disk_count, kMinMemberCount));
+  bool has_unheard_server = false;
+  std::size_t unknown_count = members.replaced_disk_count;
+  for (const auto& [id, server] : chains.health.get_servers()) {
+    has_unheard_server |= is_unheard(server);
+    unknown_count += is_unheard(server) || server.record.is_blank_since_rebuild() ? 1 : 0;
+  }
+  return has_unheard_server &&
+         (!members.without_replica.empty() || unknown_count >= kMinMemberCount);
 }
 
 std::optional<Blocker> find_rebuild_blocker(const ChainTable& chains, const VolumeState& volume) {
+  if (const NodeId holder = find_later_chain_holder(chains, volume); holder != NodeId::kNone) {
+    return Blocker{fmt::format("{} holds a later chain, which the last rebuild missed", holder),
+                   "catena config rebuild"};
+  }
   if (!volume.record.is_rebuilt() || volume.confirmation == Confirmation::kAcceptLoss) {
     return std::nullopt;
   }
@@ -74,11 +138,12 @@ std::optional<Blocker> find_rebuild_blocker(const ChainTable& chains, const Volu
                                      members.holder, option)};
   };
   if (may_have_moved(chains, volume)) {
-    if (const std::vector<NodeId> missed = chains.catalog.list_missed_servers(); !missed.empty()) {
-      return make_blocker("moved; start or remove " + format_nodes(missed), " --accept-loss");
+    if (const std::vector<NodeId> unheard = list_unheard_servers(chains); !unheard.empty()) {
+      return make_blocker("moved; start or remove " + format_nodes(unheard), " --accept-loss");
     }
     if (members.holder != NodeId::kNone) {
-      return make_blocker("moved to servers that have been removed", " --accept-loss");
+      return make_blocker("moved to servers that have been removed or have lost their disks",
+                          " --accept-loss");
     }
   } else if (members.holder != NodeId::kNone && volume.confirmation == Confirmation::kNone &&
              2 * std::ssize(members.without_replica) >= record.members_size()) {
@@ -89,8 +154,9 @@ std::optional<Blocker> find_rebuild_blocker(const ChainTable& chains, const Volu
 }
 
 void update_rebuild_blockers(ChainTable& chains) {
+  release_last_blank_server(chains.get_mutable_catalog());
   // Two missing servers block the same volumes as any higher number.
-  if (chains.catalog.list_missed_servers().size() >= kMinMemberCount) {
+  if (list_unheard_servers(chains).size() >= kMinMemberCount) {
     return;
   }
   std::erase_if(chains.blockers, [&](const auto& entry) {
@@ -98,7 +164,7 @@ void update_rebuild_blockers(ChainTable& chains) {
     if (volume.record.is_rebuilt()) {
       chains.queue.push(volume);
     }
-    return volume.record.is_rebuilt() && !chains.unknown_volumes.contains(volume.id);
+    return volume.record.is_rebuilt() && !has_later_chain(volume.record);
   });
 }
 

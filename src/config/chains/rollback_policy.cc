@@ -11,6 +11,7 @@
 #include "config/chains/chain_planner.h"
 #include "config/chains/rebuild_blocker.h"
 #include "wire/rollback.h"
+#include "wire/volume_record.h"
 
 namespace catena::config {
 namespace {
@@ -56,7 +57,7 @@ bool add_format_1_rollback(proto::Volume& record, NodeId server,
   assumed_rollback.set_previous_epoch(epoch);
   assumed_rollback.set_last_index(valid_index);
   assumed_rollback.set_is_assumed(true);
-  append_rollback(*record.mutable_rollbacks(), assumed_rollback, record.retained());
+  append_rollback(*record.mutable_rollbacks(), assumed_rollback, list_former_replicas(record));
   return true;
 }
 
@@ -113,7 +114,7 @@ void record_rollback(ChainTable& chains, VolumeState& volume, const proto::Rollb
   count_probe("config.rollback_recorded");
   chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& entry) {
     proto::Volume& record = *entry.mutable_volume();
-    append_rollback(*record.mutable_rollbacks(), rollback, record.retained());
+    append_rollback(*record.mutable_rollbacks(), rollback, list_former_replicas(record));
     // A retained replica commits its records through this index, which may now be reused.
     for (proto::RetainedReplica& retained : *record.mutable_retained()) {
       retained.set_base_index(std::min(retained.base_index(), rollback.last_index()));
@@ -145,7 +146,7 @@ void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId serve
                  : VolumeWrite::kNone;
     });
   } else if (const proto::Rollback* rollback =
-                 find_discarding_rollback(get_log_position(status), record.rollbacks());
+                 find_proven_rollback(get_log_position(status), record.rollbacks());
              rollback != nullptr && rollback->epoch() > record.data_loss().epoch()) {
     count_probe("config.discarded_writes_found");
     proto::DataLoss loss = make_data_loss(chains, proto::DataLoss::DIVERGENT_REPLICA, server);

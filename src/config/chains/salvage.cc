@@ -143,7 +143,7 @@ ServerList list_unreachable_holders(ChainTable& chains, const VolumeState& volum
   add_servers(record.members());
   add_servers(record.retained());
   // The record of a rebuild may predate a move to the servers that it missed.
-  for (const NodeId server : chains.catalog.list_missed_servers()) {
+  for (const NodeId server : list_unheard_servers(chains)) {
     if (volume.record.is_rebuilt() && std::ranges::count(servers, server) == 0) {
       servers.push_back(server);
     }

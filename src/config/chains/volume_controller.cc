@@ -321,7 +321,7 @@ void order_replica_deletion(ChainTable& chains, VolumeState& volume, NodeId serv
   }
   if (record.is_deleted() || volume.change || !has_two_full_members(record) ||
       find_member(record, server) != nullptr || has_delete_order(record, server) ||
-      !list_open_successor(chains, volume).empty()) {
+      !list_open_successor(chains, volume).empty() || may_have_moved(chains, volume)) {
     count_probe("config.deletion_refused");
     chains.scheduler.update_volume(record);
     return;

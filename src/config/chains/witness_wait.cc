@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "config/catalog/missed_servers.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 
@@ -111,18 +112,17 @@ WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volu
   }
   if (may_have_moved(chains, volume)) {
     survey.is_proven = survey.may_skip = false;
-    std::ranges::copy_if(chains.catalog.list_missed_servers(), std::back_inserter(survey.missing),
-                         [&](NodeId server) {
-                           return server != removed_server &&
-                                  find_member(record, server) == nullptr;
-                         });
+    std::ranges::copy_if(
+        list_unheard_servers(chains), std::back_inserter(survey.missing), [&](NodeId server) {
+          return server != removed_server && find_member(record, server) == nullptr;
+        });
   }
   return survey;
 }
 
 std::vector<VolumeId> list_unproven_volumes(const ChainTable& chains, const ServerState& server) {
   absl::btree_set<VolumeId> candidates = chains.get_inventory(server.id).volumes;
-  if (server.record.is_missed_by_rebuild()) {
+  if (is_missed_server(server.record)) {
     std::ranges::copy(chains.blockers | std::views::keys,
                       std::inserter(candidates, candidates.end()));
   }
@@ -130,9 +130,8 @@ std::vector<VolumeId> list_unproven_volumes(const ChainTable& chains, const Serv
   for (const VolumeId id : candidates) {
     const VolumeState& volume = chains.get_volume(id);
     const proto::Member* member = find_member(volume.record.volume(), server.id);
-    const bool may_know_more =
-        (member != nullptr && !is_disk_gone(server, member->disk_id())) ||
-        (server.record.is_missed_by_rebuild() && may_have_moved(chains, volume));
+    const bool may_know_more = (member != nullptr && !is_disk_gone(server, member->disk_id())) ||
+                               (is_missed_server(server.record) && may_have_moved(chains, volume));
     if (!may_know_more || volume.record.volume().epoch() == 0) {
       continue;
     }

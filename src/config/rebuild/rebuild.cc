@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "config/catalog/missed_servers.h"
 #include "config/catalog/volume_ids.h"
 #include "config/rebuild/missed_specs.h"
 #include "wire/codec.h"
@@ -87,6 +88,11 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
   // A server that cannot read its store has told nothing about it.
   if (registration.is_for_rebuild() && registration.disk_id() != 0) {
     reported_servers_.insert(server);
+    if (registration.highest_revision() == 0) {
+      blank_servers_.insert(server);
+    } else {
+      blank_servers_.erase(server);
+    }
   }
 }
 
@@ -200,9 +206,13 @@ std::vector<NodeId> Rebuild::list_missing_servers() const {
 }
 
 // Returns whether no member or other server has a replica of `volume`. It was probably deleted
-// after the store was saved, but it may also have moved to servers that nobody has named.
-bool Rebuild::is_gone(const proto::Volume& volume) const {
-  return volume.epoch() != 0 && !stored_volumes_.contains(volume.spec().id()) &&
+// after the store was saved, but it may also have moved to servers that nobody has named. The
+// members of an unfinished creation are only a plan, so any missing server may hold that volume.
+bool Rebuild::is_gone(const proto::Volume& volume, bool has_missing_servers) const {
+  if (volume.epoch() == 0) {
+    return has_missing_servers || !blank_servers_.empty();
+  }
+  return !stored_volumes_.contains(volume.spec().id()) &&
          std::ranges::all_of(volume.members(), [&](const proto::Member& member) {
            const NodeId server{member.server()};
            return reported_servers_.contains(server) &&
@@ -282,17 +292,49 @@ void Rebuild::write_tenants() {
   }
 }
 
+// Adds the servers whose disks were replaced while the lost store was in use.
+void Rebuild::find_replaced_disks() {
+  const auto check_disk = [this](NodeId id, std::uint64_t disk_id) {
+    if (disk_id != 0 && reported_servers_.contains(id) &&
+        has_other_disk(health_.get_server(id), disk_id)) {
+      blank_servers_.insert(id);
+    }
+  };
+  const bool follows_forced_rebuild =
+      std::ranges::any_of(catalog_.committed.get_servers(), [](const auto& entry) {
+        return is_missed_server(entry.second) &&
+               entry.second.mode() != proto::ServerRecord::REMOVED;
+      });
+  for (const auto& [id, record] : catalog_.committed.get_servers()) {
+    check_disk(id, record.disk_id());
+    if (follows_forced_rebuild && record.is_blank_since_rebuild()) {
+      blank_servers_.insert(id);
+    }
+  }
+  for (const auto& [id, activation] : activations_) {
+    for (const proto::Member& member : activation.members()) {
+      check_disk(NodeId{member.server()}, member.disk_id());
+    }
+  }
+}
+
 // The store may name a disk that a missing server has since replaced, or none at all.
 void Rebuild::write_servers() {
+  find_replaced_disks();
   for (const NodeId id : list_missing_servers()) {
     catalog_.change_server(id, [](proto::ServerRecord& record) {
       record.clear_disk_id();
+      record.clear_missed_volume_id();
+      record.clear_is_blank_since_rebuild();
       record.set_is_missed_by_rebuild(true);
     });
   }
   for (const NodeId id : reported_servers_) {
-    catalog_.change_server(id,
-                           [](proto::ServerRecord& record) { record.clear_missed_volume_id(); });
+    catalog_.change_server(id, [&](proto::ServerRecord& record) {
+      record.clear_missed_volume_id();
+      record.clear_is_missed_by_rebuild();
+      record.set_is_blank_since_rebuild(blank_servers_.contains(id));
+    });
   }
   if (!is_store_current_) {
     catalog_.erase_stamps();  // Outdated ones would vouch for old disks.
@@ -300,8 +342,11 @@ void Rebuild::write_servers() {
     // A removed server would otherwise count among the missing ones of every later rebuild.
     for (const auto& [id, server] : catalog_.get_servers()) {
       if (server.record.mode() == proto::ServerRecord::REMOVED) {
-        catalog_.change_server(
-            id, [](proto::ServerRecord& record) { record.clear_is_missed_by_rebuild(); });
+        catalog_.change_server(id, [](proto::ServerRecord& record) {
+          record.clear_missed_volume_id();
+          record.clear_is_missed_by_rebuild();
+          record.clear_is_blank_since_rebuild();
+        });
       }
     }
   }
@@ -351,7 +396,7 @@ void Rebuild::write_volumes() {
       count_probe("config.deleted_volume_not_restored");
       mark_deleted(volume);
     }
-    if (!volume.is_deleted() && !is_store_current_ && is_gone(volume)) {
+    if (!volume.is_deleted() && !is_store_current_ && is_gone(volume, has_missing_servers)) {
       // As an untracked id it is adopted by a later rebuild if a replica appears.
       tracked_ids_.remove({id, id + 1});
       catalog_.erase_rebuilt_volume(id);

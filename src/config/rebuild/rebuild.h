@@ -40,13 +40,14 @@ class Rebuild {
   void request_activations();
   void update_zone_servers();
   [[nodiscard]] std::vector<NodeId> list_missing_servers() const;
-  [[nodiscard]] bool is_gone(const proto::Volume& volume) const;
+  [[nodiscard]] bool is_gone(const proto::Volume& volume, bool has_missing_servers) const;
   void mark_deleted(proto::Volume& volume);
   void assign_tenant(proto::VolumeSpec& spec);
   [[nodiscard]] bool has_lost_revocations() const;
   void restore_revocations();
   void write_tenants();
   void write_cluster();
+  void find_replaced_disks();
   void write_servers();
   void write_gateways();
   void restore_volume(proto::VolumeRecord& record, std::set<std::string>& names);
@@ -63,6 +64,7 @@ class Rebuild {
   bool is_committed_ = false;
 
   std::set<NodeId> reported_servers_;
+  std::set<NodeId> blank_servers_;  // Those of them that cannot tell what their earlier disk held.
   std::set<std::uint32_t> session_gateways_;
   std::map<NodeId, ServerSet> server_sets_;
   IntervalSet zone_servers_;  // Derived from `server_sets_`.

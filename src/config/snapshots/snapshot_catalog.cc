@@ -5,8 +5,10 @@
 #include "base/probe.h"
 #include "base/units.h"
 #include "chain/snapshot_table.h"
+#include "config/catalog/missed_servers.h"
 #include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
+#include "config/chains/rebuild_blocker.h"
 
 namespace catena::config {
 namespace {
@@ -65,8 +67,22 @@ SnapshotCatalog::Pin SnapshotCatalog::pin_snapshot(VolumeId id, std::uint64_t sn
 
 // A clone's spec is on its own servers, so a rebuild that misses those misses the reference too.
 bool SnapshotCatalog::may_have_unknown_clones() const {
-  return catalog_.get_cluster().rebuild_time() != 0 &&
-         (!chains_.get_table().unknown_volumes.empty() || !catalog_.list_missed_servers().empty());
+  return catalog_.get_cluster().rebuild_time() != 0 && !list_missed_servers(catalog_).empty();
+}
+
+// The summary of a volume from before a rebuild is current only if a serving member has sent it.
+bool SnapshotCatalog::may_have_snapshots(VolumeId id) const {
+  const ChainTable& chains = chains_.get_table();
+  const VolumeState& volume = chains.get_volume(id);
+  const proto::SnapshotSummary& summary = catalog_.get_snapshots().get_summary(id);
+  const auto has_reported = [&](const proto::Member& member) {
+    return get_member_state(chains, volume, member) == MemberState::kActive &&
+           find_replica(volume, NodeId{member.server()})->is_full;
+  };
+  return summary.snapshot_count() != 0 || !summary.hidden_ids().empty() ||
+         (volume.record.has_adopted_spec() &&
+          (std::ranges::none_of(volume.record.volume().members(), has_reported) ||
+           may_have_moved(chains, volume)));
 }
 
 bool SnapshotCatalog::is_removable(VolumeId id, std::uint64_t snapshot_id) const {
@@ -134,9 +150,7 @@ bool SnapshotCatalog::can_decide_deletion(VolumeId id) const {
 }
 
 void SnapshotCatalog::delete_volume(VolumeId id) {
-  const proto::SnapshotSummary& summary = catalog_.get_snapshots().get_summary(id);
-  const bool has_snapshots = summary.snapshot_count() != 0 || !summary.hidden_ids().empty();
-  if (!has_readers(id) && !(has_snapshots && may_have_unknown_clones())) {
+  if (!has_readers(id) && !(may_have_unknown_clones() && may_have_snapshots(id))) {
     catalog_.reserve_name(id, list_last_members(chains_.get_table().get_volume(id)));
     chains_.delete_volume(id);
     return;

@@ -55,6 +55,7 @@ class SnapshotCatalog {
 
   void apply_summary(VolumeId id, Epoch epoch, const proto::SnapshotSummary& summary);
   [[nodiscard]] bool may_have_unknown_clones() const;
+  [[nodiscard]] bool may_have_snapshots(VolumeId id) const;
   [[nodiscard]] bool has_readers(VolumeId id) const;
   Status check_slots(const ServerState& server);
 

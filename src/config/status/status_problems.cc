@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/units.h"
+#include "config/catalog/missed_servers.h"
 #include "config/chains/attachments.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
@@ -59,15 +60,26 @@ std::optional<Problem> find_metadata_problem(const ZoneView& zone) {
   return std::nullopt;
 }
 
+Problem make_missed_server_problem(const ZoneView& zone, const std::vector<NodeId>& servers) {
+  const bool has_missed_volume = std::ranges::any_of(
+      servers, [&](NodeId id) { return zone.get_server(id).record.missed_volume_id() != 0; });
+  Problem problem = make_problem(
+      "config_rolled_back", Severity::kCritical,
+      {fmt::format("{} that the last rebuild missed: {}",
+                   has_missed_volume ? "servers hold volumes" : "blank disks have replaced disks",
+                   format_nodes(servers)),
+       "catena config rebuild"});
+  if (!has_missed_volume) {
+    problem.action = "Start them on their earlier disks. Use the command only if those are lost";
+  }
+  return problem;
+}
+
 void add_config_problems(const ZoneView& zone, Problems& problems) {
   if (std::optional<Problem> problem = find_metadata_problem(zone)) {
     problems.push_back(*std::move(problem));
-  } else if (!zone.chains.unknown_volumes.empty()) {
-    problems.push_back(make_problem("config_rolled_back", Severity::kCritical,
-                                    {fmt::format("servers hold {} volumes that the last rebuild "
-                                                 "missed",
-                                                 zone.chains.unknown_volumes.size()),
-                                     "catena config rebuild"}));
+  } else if (const auto servers = list_servers_awaiting_rebuild(zone.catalog); !servers.empty()) {
+    problems.push_back(make_missed_server_problem(zone, servers));
   }
   if (const std::size_t count = count_suspended_credentials(zone.catalog.get_tenants());
       count != 0) {

@@ -1,17 +1,6 @@
-"""Deleting a parent whose servers a forced rebuild has missed destroys the data of its clones.
+"""A parent whose servers a forced rebuild has missed is only hidden when it is deleted.
 
-Promise (docs/snapshots.md, Clones and Limits): a deleted parent stays until its last clone is
-deleted or flattened, also after `config rebuild --force`, because the missing servers may hold
-clones.
-
-What goes wrong: after etcd was saved, `image` is cloned and deleted. etcd is restored, and a forced
-rebuild misses the servers of both volumes, so `image` is listed again. The operator deletes it
-again, as docs/known-issues.md advises. It is deleted for good instead of hidden. After the servers'
-return and the second rebuild, the clone's inherited blocks read as EIO.
-
-Cause: `SnapshotCatalog::delete_volume` (src/config/snapshots/snapshot_catalog.cc) hides a volume
-for unknown clones only if its snapshot summary has a snapshot. Only the members report that
-summary, and `can_decide_deletion` waits for unknown members, but not for unreachable ones.
+No reachable member can report its snapshots, and the missed servers hold a clone.
 """
 import pytest
 
@@ -23,7 +12,6 @@ from metadata_support import (BLOCK_COUNT, fill_volume, force_rebuild, has_probl
 SERVERS = ["storage-1", "storage-2", "storage-3"]
 
 
-@pytest.mark.open_bug("deleted_again")
 @pytest.mark.parametrize("deletes_again", [True, False], ids=["deleted_again", "control"])
 def test_clone_on_missed_servers_keeps_its_inherited_blocks(start_cluster, deletes_again):
     cluster = start_cluster(len(SERVERS), settings=["recovery.rebalance=false"])

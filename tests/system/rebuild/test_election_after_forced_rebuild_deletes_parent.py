@@ -1,16 +1,6 @@
-"""A new config leader deletes the parent of a clone that a forced rebuild has missed.
+"""A deleted parent is kept for a clone that a forced rebuild has missed, also by a new leader.
 
-Promise: after `config rebuild --force`, a deleted snapshot or volume is kept for the clones that
-missing servers may hold, and a second rebuild adopts those clones.
-
-What goes wrong: the clone's servers return, and `status` asks for the second rebuild. If a config
-leader is elected before it, and becomes active before one of these servers has registered, it frees
-the hidden snapshot or volume. The second rebuild then restores a clone whose inherited blocks are
-gone: they read as EIO for ever, and `status` says that the data is safe.
-
-Cause: SnapshotCatalog::may_have_unknown_clones (src/config/snapshots/snapshot_catalog.cc) tests
-`is_missed_by_rebuild`, which a registration clears, and `unknown_volumes`, which is only in the
-leader's memory. It ignores ServerRecord.missed_volume_id, which keeps that fact for later leaders.
+The clone's servers return, and fail again before the second rebuild.
 """
 import time
 
@@ -27,7 +17,6 @@ DELETIONS = {"volume": ["volume", "delete", "parent"],
              "snapshot": ["snapshot", "delete", "parent@base"]}
 
 
-@pytest.mark.open_bug("hidden_snapshot", "hidden_volume")
 @pytest.mark.parametrize("deletion, has_election", [("volume", True), ("snapshot", True),
                                                     ("volume", False)],
                          ids=["hidden_volume", "hidden_snapshot", "control"])

@@ -1,18 +1,7 @@
-"""After `config rebuild`, a volume gets a false `Data loss`, and its running guest lasting EIO.
+"""The first chain change after a rebuild reports no loss when it drops the tail.
 
-Promise: a fault fails no request, and a loss is recorded only for writes that the volume has
-discarded.
-
-What goes wrong: a server is being replaced when etcd is lost. It returns for the rebuild, and then
-takes the place of its unfinished replacement, which is the tail, while a guest writes. At the next
-election the former tail reports its replica. `volume show` then prints `Data loss`, and every
-request of the guest fails until it is booted again. Every acknowledged write is intact.
-
-Cause: for the first change after a rebuild, `adopt_decision`
-(src/config/chains/delegated_change.cc) records a rollback whose `last_index` is the decision's
-`base_index`. `choose_log` (src/change/coordinator.cc) takes that index from the members that stay,
-whose commit indexes lag behind the tail's. So `check_replica_history`
-(src/config/chains/rollback_policy.cc) takes the former tail for divergent.
+A server is being replaced when etcd is lost. It returns and takes the place of its unfinished
+replacement, which has the highest commit index, and reports that at the next election.
 """
 import contextlib
 import os

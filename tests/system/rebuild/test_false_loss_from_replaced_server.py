@@ -1,16 +1,7 @@
-"""One replaced server that returns after eight restarts of the zone causes a false `Data loss`.
+"""A replaced server that returns after eight restarts of the zone causes no report of a loss.
 
-Promise (docs/lost-writes.md): a loss is reported, and earlier clients get EIO, only after
-`--accept-loss` or if a replica returns with a discarded write. docs/known-issues.md excepts only a
-chain that has "a former copy from each interval" between more than eight restarts.
-
-Here there is one former copy. Its server fails and is replaced, the zone restarts eight times, and
-the server returns. `volume show` then reports lost writes, and the running client gets EIO for
-every request, although nothing was lost. In the control the copy is not yet replaced.
-
-Cause: `order_replica_deletion` (src/config/chains/volume_controller.cc) moves the former copy from
-`retained` into its delete order. `record_rollback` (src/config/chains/rollback_policy.cc) passes
-only `retained` to `append_rollback`, which therefore merges the two rollbacks around that copy.
+Each restart adds a rollback, so the record has merged some. In the control the server's copy is not
+yet replaced.
 """
 import pytest
 
@@ -21,7 +12,6 @@ SERVERS = [f"storage-{number}" for number in range(1, 5)]
 RESTART_COUNT = 8
 
 
-@pytest.mark.open_bug("replaced")
 @pytest.mark.parametrize("replace_delay", ["1s", "1h"], ids=["replaced", "control_retained"])
 def test_returning_former_copy_causes_no_loss(start_cluster, replace_delay):
     cluster = start_cluster(server_count=len(SERVERS), settings=[

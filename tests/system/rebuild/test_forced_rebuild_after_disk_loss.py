@@ -1,25 +1,18 @@
-"""A forced rebuild after one disk loss discards acknowledged writes without `--accept-loss`.
+"""After a forced rebuild, a blank disk outside the adopted chain counts as a missing server.
 
-Promise: a volume that may have moved to a missing server waits for it.
-
-What goes wrong: the latest chain is a survivor and its temporary member. The temporary member
-loses its disk, and `config rebuild --force` misses the survivor. The volume continues from a
-former member. The survivor returns with every write, and is emptied.
-
-Cause: `may_have_moved` (src/config/chains/rebuild_blocker.cc) counts replaced disks only among
-the members of the adopted chain. A blank server outside it may have been in a later chain too.
+The latest chain is a survivor, which the rebuild misses, and a temporary member, which has lost its
+disk. The volume must not continue from the former members.
 """
 import shutil
 
 import pytest
 
 from disk_support import GATEWAYS
-from harness import CONFIG_NODES, make_block, require_condition, wait_until
+from harness import CONFIG_NODES, HEAL_TIMEOUT, make_block, require_condition, wait_until
 from metadata_support import rebuild_metadata_store, replace_metadata_store, require_server_count
 from volume_support import get_data_loss, read_first_character
 
 
-@pytest.mark.open_bug("lost_disk")
 @pytest.mark.parametrize("is_disk_lost", [True, False], ids=["lost_disk", "control"])
 def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost):
     cluster = start_cluster(server_count=5, settings=["recovery.rebalance=false"])
@@ -46,6 +39,11 @@ def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost):
     cluster.start(survivor)
     require_server_count(cluster, 5)
     wait_until(lambda: cluster.try_command("config", "rebuild"), 5)
+    # Without stamps, a lone witness that has restarted needs a confirmation.
+    advice = ["volume", "confirm", "v", survivor, "--accept-loss"]
+    wait_until(lambda: cluster.wait_for_health(1) or
+               " ".join(advice) in cluster.run_process("status").stdout and
+               cluster.try_command(*advice), HEAL_TIMEOUT)
     require_condition(cluster.wait_for_health(), "not healthy after the survivor has returned")
     final_character = read_first_character(cluster, "v")
     assert early_character in ("B", None) and final_character == "B", (

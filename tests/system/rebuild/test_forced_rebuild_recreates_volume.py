@@ -1,18 +1,6 @@
-"""A forced rebuild serves a written volume as a new, empty one, and then deletes its data.
+"""A forced rebuild does not finish a creation that the restored store has only begun.
 
-Promise (docs/rebuild.md): after `config rebuild --force`, a volume that may have moved to the
-missing servers changes its chain only once they have returned, or after `--accept-loss`. When they
-return, a second rebuild adopts their state.
-
-What goes wrong: etcd was saved while a `volume create` was in progress, so it has the volume's
-record with epoch 0. The volume is written later. After a restore of etcd, a forced rebuild misses
-the volume's three servers. The leader finishes the "creation" on three other servers, and clients
-read zeroes. When the servers with the data return, it deletes their replicas. The status is OK, and
-`volume show` reports no loss.
-
-Cause: `Rebuild::restore_volume` (src/config/rebuild/rebuild.cc) sets `is_rebuilt` only if the epoch
-is not 0, so `find_rebuild_blocker` ignores the volume, and `plan_first_chain`
-(src/config/chains/chain_planner.cc) places it anew in an epoch above that of the real replicas.
+The volume was completed and written after the backup, on the servers that the rebuild misses.
 """
 import subprocess
 import time
@@ -41,7 +29,6 @@ def save_store_during_creation(cluster):
     require_condition(creation.wait(60) == 0, "the creation has failed")
 
 
-@pytest.mark.open_bug("saved_during_creation")
 @pytest.mark.parametrize("is_creating", [True, False], ids=["saved_during_creation", "control"])
 def test_volume_on_missed_servers_keeps_its_data(start_cluster, is_creating):
     cluster = start_cluster(len(SERVERS),
@@ -59,7 +46,7 @@ def test_volume_on_missed_servers_keeps_its_data(start_cluster, is_creating):
     cluster.kill(*SERVERS)
     replace_metadata_store(cluster, is_restored=True)
     force_rebuild(cluster)
-    wait_until(lambda: cluster.run_json("volume", "show", "v")["health"] == "healthy", 12)
+    wait_until(lambda: get_status(cluster)["volumes"]["healthy"] == 1, 12)
     cluster.start(*SERVERS)
     require_server_count(cluster, 2 * len(SERVERS))
     time.sleep(3)

@@ -1,17 +1,7 @@
-"""After a forced rebuild, a change of leader resumes a volume from a former member, without
-`--accept-loss`, and acknowledged writes are lost.
+"""A volume waits for the servers of its latest chain, also under a new config leader.
 
-Promise: a volume that may have moved to missing servers changes its chain only after a second
-rebuild or `--accept-loss`.
-
-`config rebuild --force` misses both members of the volume's latest chain, and adopts the earlier
-chain from a former member. The two return, and `status` asks for a second rebuild. Before it runs,
-they become unreachable again and the config leader changes. The new leader has no reason to wait,
-continues from the former member, and serves its old data. No disk is lost or old.
-
-Cause: a server's registration clears `is_missed_by_rebuild` (src/config/leader_components.cc).
-The volume is then blocked only by `unknown_volumes`, which is in memory. `may_have_moved` in
-src/config/chains/rebuild_blocker.cc ignores the committed `missed_volume_id`.
+`config rebuild --force` misses both members of that chain, and adopts the earlier one from a former
+member. The two return, and become unreachable again before the second rebuild.
 """
 import time
 
@@ -32,7 +22,6 @@ def try_read(cluster):
     return None
 
 
-@pytest.mark.open_bug("leader_crash")
 @pytest.mark.parametrize("has_leader_crash", [True, False], ids=["leader_crash", "control"])
 def test_volume_waits_for_its_latest_chain(start_cluster, has_leader_crash):
     cluster = start_cluster(server_count=5, settings=["recovery.rebalance=false"])

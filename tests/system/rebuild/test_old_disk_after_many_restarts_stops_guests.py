@@ -1,15 +1,4 @@
-"""One server on an old copy of its disk stops every guest, although no write is lost.
-
-Promise: a fault never fails a request, and a replica that is merely behind catches up. `Data
-loss` and EIO need a write that a rollback has discarded.
-
-Each restart of a whole chain adds a rollback to the volume's record. The ninth merges the two
-oldest into one with the lower `previous_epoch`. A disk from between those two then counts as
-divergent. The leader records a loss, and every running client gets EIO until it is started again.
-
-Cause: `append_rollback` in src/wire/rollback.cc, and `check_replica_history` in
-src/config/chains/rollback_policy.cc, which takes a merged rollback as proof of a loss.
-"""
+"""A member on an old copy of its disk stops no guest, even if it predates merged rollbacks."""
 import shutil
 import subprocess
 
@@ -18,7 +7,6 @@ import pytest
 from harness import make_block, require_condition
 
 
-@pytest.mark.open_bug("ten_restarts")
 @pytest.mark.parametrize("restart_count", [10, 4], ids=["ten_restarts", "control"])
 def test_old_disk_of_one_member_causes_no_error(start_cluster, restart_count):
     cluster = start_cluster(settings=["recovery.rebalance=false"])

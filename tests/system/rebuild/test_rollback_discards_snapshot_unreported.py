@@ -1,15 +1,6 @@
-"""A rollback discards a snapshot that has clones, and nothing reports the snapshot or the clones.
+"""A snapshot that a rollback discards is reported, and so are its clones.
 
-Promise: a snapshot survives once the command has returned, and one that is gone shows as `lost`.
-
-What goes wrong: the parent's members restart on disk copies from before `snapshot create`, and the
-operator accepts the loss. `snapshot list` omits the snapshot, `status` is OK, and `volume show`
-calls its clone healthy, without any loss. Every inherited block of that clone is EIO. If the power
-fails within 2 s of the copies, the volume even resumes by itself, and no loss is recorded.
-
-Cause: only a salvage records a SnapshotLoss (src/config/chains/salvage.cc). The config service has
-the clone's parent in its spec, but never compares it with the parent's table, and it commits
-nothing between the snapshot's record and the command's answer.
+The members restart on copies of their disks from before `snapshot create`.
 """
 import time
 

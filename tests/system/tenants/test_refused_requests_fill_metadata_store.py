@@ -1,18 +1,4 @@
-"""A tenant's refused requests fill etcd and the memory of every config replica.
-
-Promises (docs/tenants.md, Limits; docs/architecture.md, Invariants): a tenant's token is limited so
-that it cannot exhaust the config service, and every queue and log rate is bounded.
-
-What goes wrong: a tenant with a quota of 1 MiB sends `POST /v1/volumes/NAME/attach` with an invalid
-`gateway` of 64 KB and a new idempotency key, at its allowed rate. Each refusal stores all 64 KB in
-etcd and in every replica for at least 5 minutes. After 5 minutes that is 190 MB for each such
-tenant: the leader grew from 40 MB to 790 MB and etcd to 900 MB, and a restart of the config service
-took 17 s.
-
-Cause: `parse_node_id` (src/base/ids.cc) copies its whole input into the error message, without
-`quote_text`, and `RequestLog::finish_attempt` (src/config/api/request_log.cc) commits the message
-whatever its size.
-"""
+"""A tenant's refused requests take little space in etcd and in each config replica."""
 import base64
 import os
 import re
@@ -36,7 +22,6 @@ def get_resident_bytes(pid):
     return int(re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * KIB
 
 
-@pytest.mark.open_bug("long_gateway")
 @pytest.mark.parametrize("random_byte_count", [48_000, 12], ids=["long_gateway", "control"])
 def test_refusals_take_little_memory(start_cluster, random_byte_count):
     cluster = start_cluster(3)

@@ -1,18 +1,4 @@
-"""One GET of a tenant's read-only token crashes the config leader.
-
-Promises (docs/api.md, Stale reads; docs/tenants.md): a `GET` with `Catena-Stale-After-Ms: N` is
-answered from memory by any replica, and a read-only token only reads.
-
-What goes wrong: `GET /v1/volumes/NAME/snapshots` or `/position` with `Catena-Stale-After-Ms: 0`
-gets the wrong answer `200 {}` from the leader, whose process then dies. Each successor dies of the
-same request, so a tenant can keep the zone without a leader. A larger N has the same effect when
-the leader cannot confirm its leadership in that time.
-
-Cause: `ConfigService::answer_stale_query` (src/config/config_service.cc) passes a callback that
-writes to its local variable `result`, and assumes that the leader calls it before returning. These
-two queries wait for the volume's chain (`AdminDispatcher::handle_request`), so the callback later
-writes into a stack frame that no longer exists.
-"""
+"""The leader answers a stale read that needs the volume's chain, and keeps running."""
 import pytest
 
 from admin_api import AdminApi
@@ -21,7 +7,6 @@ from harness import require_condition, wait_until
 CRASH_TIMEOUT = 3
 
 
-@pytest.mark.open_bug("stale-position", "stale-snapshots")
 @pytest.mark.parametrize("resource", ["snapshots", "position"])
 @pytest.mark.parametrize("headers", [{"Catena-Stale-After-Ms": "0"}, {}], ids=["stale", "control"])
 def test_leader_survives_a_read(start_cluster, headers, resource):

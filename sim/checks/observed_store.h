@@ -59,8 +59,8 @@ class ObservedStore final : public Store {
   void set_metadata(VolumeId volume, std::string metadata) override {
     store_->set_metadata(volume, std::move(metadata));
   }
-  [[nodiscard]] bool has_map_space(VolumeId volume) const override {
-    return store_->has_map_space(volume);
+  [[nodiscard]] bool has_map_space(VolumeId volume, MapDemand demand) const override {
+    return store_->has_map_space(volume, demand);
   }
   void set_damaged_block_count(VolumeId volume, std::uint64_t block_count) override {
     store_->set_damaged_block_count(volume, block_count);

@@ -122,7 +122,7 @@ void GrantedTask::restart() {
 void GrantedTask::install(BlockBatch batch, Callback callback) {
   const std::uint64_t block_count = batch.blocks.get_block_count();
   if (block_count > context_.ledger.get_available_blocks(SpaceLimit::kPhysical) ||
-      (!batch.is_repair && log_.is_map_full())) {
+      !log_.has_map_space_for(batch)) {
     end(proto::GrantReport::OUT_OF_SPACE);
     return;
   }

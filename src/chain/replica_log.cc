@@ -307,6 +307,13 @@ void ReplicaLog::set_freshness(proto::Freshness freshness) {
   store_metadata();
 }
 
+bool ReplicaLog::has_map_space_for(const BlockBatch& batch) const {
+  const bool has_only_data = std::ranges::all_of(
+      batch.extents, [](const Extent& extent) { return extent.kind == ExtentKind::kData; });
+  return batch.is_repair ||
+         !is_map_full(has_only_data ? MapDemand::kRecord : MapDemand::kCopiedTombstones);
+}
+
 IntervalSet ReplicaLog::get_coverage() const {
   IntervalSet coverage{{1, commit_index_ + 1}};
   coverage.remove_all(gaps_);

@@ -121,13 +121,13 @@ class ReplicaLog {
   void set_freshness(proto::Freshness freshness);
 
   // Credit does not count tombstones, so a replica takes no record while they fill its block map.
-  [[nodiscard]] bool is_map_full() const {
-    return (!is_full() || !damaged_blocks_.empty()) && !store_->has_map_space(volume_);
+  [[nodiscard]] bool is_map_full(MapDemand demand = MapDemand::kRecord) const {
+    return (!is_full() || !damaged_blocks_.empty()) && !store_->has_map_space(volume_, demand);
   }
+  [[nodiscard]] bool has_map_space_for(const BlockBatch& batch) const;
   // Tombstones that hide a snapshot or a parent cannot be merged, so they too can fill the map.
   [[nodiscard]] bool refuses_trims() const {
-    return (!layout_.snapshot_indexes.empty() || layout_.has_parent) &&
-           !store_->has_map_space(volume_);
+    return !store_->has_map_space(volume_, MapDemand::kTrim);
   }
   [[nodiscard]] bool is_full() const { return gaps_.empty(); }
   [[nodiscard]] const IntervalSet& get_gaps() const { return gaps_; }

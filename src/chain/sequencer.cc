@@ -287,8 +287,14 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
       return true;
     }
     blocks = merge_into_block(**content, queued.request, blocks.data);
+    if (blocks.data.empty()) {
+      // The block already reads as zeroes. Only try_append_trim may add a tombstone.
+      count_probe("chain.trim_within_hole");
+      append({}, queued.request);
+      return true;
+    }
   }
-  if (!blocks.data.empty() && !replicator_.may_allocate()) {
+  if (!replicator_.may_allocate()) {
     if (!queued.is_overwrite) {
       start_overwrite_lookup(queued);
       return false;

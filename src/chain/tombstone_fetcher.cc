@@ -54,7 +54,7 @@ void TombstoneFetcher::resume_pass() {
 }
 
 void TombstoneFetcher::install_tombstones(Result<FetchedBlocks> fetched) {
-  if (!fetched || log_.is_map_full()) {
+  if (!fetched || !log_.has_map_space_for(fetched->batch)) {
     is_running_ = false;
     return;
   }

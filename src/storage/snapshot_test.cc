@@ -488,6 +488,36 @@ TEST_F(SnapshotTest, TrimsThatFillTheMapAreRefusedUntilADeletion) {
   EXPECT_EQ(trim_block(block), ReplyStatus::kOk);
 }
 
+TEST_F(SnapshotTest, TrimWithinAHoleAddsNoTombstone) {
+  start_chain();
+  write_blocks("a.");
+  create_snapshot(1);
+
+  for (const std::uint64_t block : {1, 2}) {
+    EXPECT_EQ(send_write(Operation::kWrite, block * kBlockSize, kSectorSize, 0), ReplyStatus::kOk);
+  }
+
+  EXPECT_THAT(read_changes({kLiveId, 1}), testing::IsEmpty());
+  EXPECT_EQ(read_blocks(2, kLiveId), "a...");
+}
+
+TEST_F(SnapshotTest, MemberCatchesUpAfterTrimsHaveUsedTheirShare) {
+  start_chain();
+  write_blocks("a");
+  create_snapshot(1);
+  const auto trim_block = [this](std::uint64_t block) {
+    return send_write(Operation::kZero, block * kBlockSize, kBlockSize, 0);
+  };
+  for (std::uint64_t block = 2; trim_block(block) == ReplyStatus::kOk; block += 2) {
+    ASSERT_LT(block, 1'000'000);
+  }
+
+  chain_.change_chain({0, 1, 3});
+  write_blocks(" b");
+
+  EXPECT_EQ(run_grant(3), 1);
+}
+
 TEST_F(SnapshotTest, CloneFillsOnlyUnwrittenBlocks) {
   chain_.make_clone();
   start_chain();

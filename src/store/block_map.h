@@ -116,7 +116,10 @@ struct BlockMap {
   bool is_queued = false;
   bool needs_another_pass = false;
   std::uint64_t merge_cursor = 0;
-  std::uint64_t excess_page_count = 0;  // Beyond the most that a complete map of its data needs.
+  // Its pages minus the most that a complete map of its data needs, and the sum of that over the
+  // maps of its replica.
+  std::int64_t page_balance = 0;
+  std::shared_ptr<std::int64_t> replica_page_balance;
   // The end of each range whose merge is not deferred, by its first block.
   absl::btree_map<std::uint64_t, std::uint64_t> requested_ranges;
   std::weak_ptr<OverlaySnapshot> snapshot;  // While a checkpoint lists the overlay.

@@ -56,6 +56,36 @@ TEST_F(DiscarderTest, DiscardsFreedRegionsOnce) {
   EXPECT_EQ(count_discarded_blocks(), final_count);
 }
 
+// Recovery takes an unconfirmed group for torn unless all of its blocks are intact.
+TEST_F(DiscarderTest, SparesTheReleasedBlocksOfAGroupUntilItIsConfirmed) {
+  store->set_metadata(2, "");
+  wait_until_idle();
+  for (std::uint64_t block = 0; block < 192; block += 64) {
+    append(2, {block, block + 64}, true);
+  }
+  store->remove_replica(2);
+  change_range(0, true);
+  lose_power();
+
+  // The power fails again after the first discard, unless a later group is durable by then.
+  disk->get_faults().min_latency = disk->get_faults().max_latency = 1s;
+  open_store(*loop, *disk, kIdentity, options,
+             [this](Result<std::unique_ptr<Store>> opened) { store = std::move(opened).value(); });
+  world.run_until([this] { return store != nullptr || count_discarded_blocks() != 0; }, 60s);
+  world.run_for(1ms);
+  const auto data_offsets = image.list_written_offsets({geometry.get_data_offset(), ~0UL});
+  DiskImage discarded = image;
+  lose_power();
+  for (const std::uint64_t offset : data_offsets) {
+    std::array<std::byte, kBlockSize> block{};
+    discarded.read(offset, block);
+    image.write(offset, block);
+  }
+
+  ASSERT_TRUE(open());
+  verify_content();
+}
+
 TEST_F(DiscarderTest, SlowDiscardsBesideWritesAndPowerLossesDestroyNoData) {
   std::mt19937_64 random(loop->get_random());
   const std::uint64_t initial_discard_count = get_probe_counts()["store.discard"];

@@ -37,6 +37,10 @@ BlockAllocator make_data_allocator(StoreState& state) {
   for (const Location location : state.cache.get_borrowed_blocks()) {
     allocated.add(location);
   }
+  for (const Location location : std::exchange(state.unconfirmed_locations, {})) {
+    allocated.add(location);
+    state.releases.release(location);
+  }
   if (const Location location = state.get_backup_location(); allocated.contains(location)) {
     allocated.add(
         location);  // So that it is free for the backup once an earlier version's data is released.
@@ -224,9 +228,11 @@ void DiskStore::set_listener(StoreListener* listener) {
 
 SpaceUsage DiskStore::get_space_usage() const {
   const StoreGeometry& geometry = state_->superblock.geometry;
-  const std::uint64_t page_count = std::max(
-      state_->maps.count_overflow_pages(),
-      subtract_saturating(state_->cache.get_borrowed_blocks().size(), geometry.spare_blocks));
+  const std::uint64_t spare_blocks = subtract_saturating(  // Without the superblock's backup.
+      state_->count_data_locations(), geometry.capacity_blocks + geometry.withheld_blocks);
+  const std::uint64_t page_count =
+      std::max(state_->maps.count_overflow_pages(),
+               subtract_saturating(state_->cache.get_borrowed_blocks().size(), spare_blocks));
   const std::uint64_t used_blocks = state_->maps.get_used_blocks() + page_count;
   // The withheld blocks stay available for overwrites.
   const std::uint64_t reserved_blocks =
@@ -271,9 +277,16 @@ std::uint64_t DiskStore::count_free_slots() const {
                                       state_->replicas.get_state_size() / kStateSizePerReplica));
 }
 
-bool DiskStore::has_map_space(VolumeId volume) const {
-  return std::ranges::all_of(get_maps(volume),
-                             [this](const auto& map) { return state_->maps.has_space(*map); });
+bool DiskStore::has_map_space(VolumeId volume, MapDemand demand) const {
+  if (state_->maps.is_exhausted()) {
+    return false;
+  }
+  // Every commit message asks for trims, so the usual case needs no lookup.
+  if (demand == MapDemand::kTrim && !state_->maps.has_excess_pages()) {
+    return true;
+  }
+  const StoredReplica* replica = state_->replicas.find(volume);
+  return replica == nullptr || replica->layers->has_map_space(demand);
 }
 
 void DiskStore::set_metadata(VolumeId volume, std::string metadata) {
@@ -473,12 +486,7 @@ void DiskStore::provide_page_locations() {
   const std::uint64_t block_count = state_->maps.get_used_blocks() +
                                     state_->replicas.get_uncommitted_blocks() +
                                     cache.get_borrowed_blocks().size();
-  if (cache.is_area_full() && state_->maps.is_busy() &&
-      block_count >= state_->count_data_locations()) {
-    state_->io.fail({ErrorCode::kNoSpace,
-                     fmt::format("block map area of {} pages is full, and so is the data area",
-                                 state_->superblock.geometry.page_blocks)});
-  }
+  state_->maps.set_exhausted(cache.is_area_full() && block_count >= state_->count_data_locations());
 }
 
 void DiskStore::run_backlog() {
@@ -654,7 +662,8 @@ void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
     task->completion(std::move(status));
     return;
   }
-  InstallPlan plan = plan_install(layers.list_maps(task->batch.layer_versions), task->batch);
+  const MapList maps = layers.list_maps(task->batch.layer_versions);
+  InstallPlan plan = plan_install(maps, task->batch);
   if (plan.lookup.needs_fetch) {
     state_->cache.fetch(plan.lookup.pages,
                         [this, task = std::move(task)](PageCache::Pins pins) mutable {
@@ -664,7 +673,7 @@ void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
   } else if (plan.needs_unreadable_page && !task->batch.is_repair) {
     task->completion(
         make_error(ErrorCode::kIo, "a map page of volume={} is unreadable", layers.get_volume()));
-  } else if (const std::uint64_t block_count = count_new_blocks(layers, plan);
+  } else if (const std::uint64_t block_count = count_new_blocks(maps, plan);
              block_count > task->max_allocated_blocks) {
     task->completion(make_error(ErrorCode::kNoSpace,
                                 "install needs {} blocks, but max_allocated_blocks={}", block_count,
@@ -677,17 +686,18 @@ void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
   }
 }
 
-// Returns the allocated blocks of `plan` for which no damaged page has left space.
-std::uint64_t DiskStore::count_new_blocks(const LayerStack& layers, const InstallPlan& plan) const {
+// Returns the allocated blocks of `plan` for which no damaged page of its layer has left space. A
+// lost entry may hide that of a lower map, so it does not tell which page held the block.
+std::uint64_t DiskStore::count_new_blocks(MapSpan maps, const InstallPlan& plan) const {
   const StoreGeometry& geometry = state_->superblock.geometry;
-  std::uint64_t block_count = plan.allocated_blocks;
-  for (const auto& [first_version, restored_count] : plan.restored_blocks) {
-    if (get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
-      block_count -= std::min(
-          restored_count, state_->maps.count_replaceable_blocks(*layers.find_map(first_version)));
+  std::uint64_t replaceable_blocks = 0;
+  if (plan.restored_blocks != 0 &&
+      get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
+    for (const auto& map : maps) {
+      replaceable_blocks += state_->maps.count_replaceable_blocks(*map);
     }
   }
-  return block_count;
+  return plan.allocated_blocks - std::min(plan.restored_blocks, replaceable_blocks);
 }
 
 // Returns false if the plan needs more than one log entry. It then applies only entries without
@@ -701,9 +711,11 @@ bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
   const std::size_t max_entry_count = journal_.get_group_size_limit() / sizeof(MapEntry);
   const bool is_complete = entries.size() + plan.data_entries.size() <= max_entry_count;
   if (is_complete) {
-    for (const auto& [first_version, block_count] : plan.restored_blocks) {
-      state_->maps.update_repair_space(*layers.find_map(first_version), &RepairSpace::record_repair,
-                                       block_count);
+    for (const auto& map : layers.list_maps(task.batch.layer_versions)) {
+      const std::uint64_t block_count =
+          std::min(plan.restored_blocks, map->repair_space.get_unrepaired_blocks());
+      state_->maps.update_repair_space(*map, &RepairSpace::record_repair, block_count);
+      plan.restored_blocks -= block_count;
     }
     for (const MapEntry& entry : plan.data_entries) {
       DataReference data = entry.get_data_reference();

@@ -44,7 +44,7 @@ class DiskStore final : public Store {
   [[nodiscard]] std::uint64_t get_min_used_blocks(VolumeId volume) const override;
   [[nodiscard]] std::vector<LayerUsage> get_layer_usage(VolumeId volume) const override;
   [[nodiscard]] std::uint64_t count_free_slots() const override;
-  [[nodiscard]] bool has_map_space(VolumeId volume) const override;
+  [[nodiscard]] bool has_map_space(VolumeId volume, MapDemand demand) const override;
 
   void set_metadata(VolumeId volume, std::string metadata) override;
   void remove_replica(VolumeId volume) override;
@@ -129,8 +129,7 @@ class DiskStore final : public Store {
   void replace_damaged_page(const DamagedPage& page);
   void submit_install(std::unique_ptr<InstallTask> task);
   void run_install(std::unique_ptr<InstallTask> task);
-  [[nodiscard]] std::uint64_t count_new_blocks(const LayerStack& layers,
-                                               const InstallPlan& plan) const;
+  [[nodiscard]] std::uint64_t count_new_blocks(MapSpan maps, const InstallPlan& plan) const;
   bool apply_install(InstallTask& task, InstallPlan& plan);
   bool lower_lost_entries(const InstallPlan& plan);
 

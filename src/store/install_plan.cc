@@ -33,16 +33,34 @@ bool replaces_entry(const BlockBatch& batch, const Extent& extent, const MapEntr
                                           : entry.get_version() < extent.version;
 }
 
+// Plans a hole in the lost `entry` for each block whose last write, which has at most `version`, a
+// lower map of the layer holds. The pages of these blocks are in `plan.lookup`.
+void plan_exposure(InstallPlan& plan, MapSpan maps, const LayerEntry& entry, LogIndex version) {
+  const auto upper = std::ranges::find(maps, entry.map, &std::shared_ptr<BlockMap>::get);
+  LayerLookup lookup;
+  look_up_range({maps.begin(), upper}, entry.get_range(), {.min_version = version}, lookup);
+  for (const LayerEntry& hidden : lookup.entries) {
+    if (hidden.get_version() == version &&
+        (hidden.is_data() || hidden.get_kind() == EntryKind::kTombstone)) {
+      plan.lowered_entries.push_back(
+          {MapEntry::for_range(hidden.get_range(), 0, EntryKind::kHole), entry.map});
+    }
+  }
+}
+
 // Plans the lowest version for `entry`, which survives `extent`, if it is lost.
-void plan_lower_bound(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
-                      const LayerEntry& entry) {
+void plan_lower_bound(InstallPlan& plan, MapSpan maps, const BlockBatch& batch,
+                      const Extent& extent, const LayerEntry& entry) {
   if (!entry.is_lost() || !batch.is_repair) {
     return;
   }
-  if (const LogIndex version = get_version_bound(batch, extent, entry);
-      version < entry.get_version()) {
+  const LogIndex version = get_version_bound(batch, extent, entry);
+  if (version < entry.get_version()) {
     plan.lowered_entries.push_back(
         {MapEntry::for_range(entry.get_range(), version, EntryKind::kLost), entry.map});
+  }
+  if (version != 0 && version <= entry.get_version()) {
+    plan_exposure(plan, maps, entry, version);
   }
 }
 
@@ -70,16 +88,16 @@ void plan_data(InstallPlan& plan, MapSpan maps, const BlockBatch& batch, const E
       if (!is_mapped || !(entry->is_data() || hides_data(maps, *entry, block))) {
         ++plan.allocated_blocks;
         if (is_mapped && entry->is_lost()) {
-          ++plan.restored_blocks[entry->map->first_version];
+          ++plan.restored_blocks;
         }
       }
     } else {
-      plan_lower_bound(plan, batch, extent, {entry->clip({block, block + 1}), entry->map});
+      plan_lower_bound(plan, maps, batch, extent, {entry->clip({block, block + 1}), entry->map});
     }
   }
 }
 
-void plan_range(InstallPlan& plan, const BlockBatch& batch, const Extent& extent) {
+void plan_range(InstallPlan& plan, MapSpan maps, const BlockBatch& batch, const Extent& extent) {
   Interval range = extent.get_range();
   const auto add_piece = [&](std::uint64_t end) {
     if (range.begin < end && !(extent.kind == ExtentKind::kLost && batch.is_repair)) {
@@ -90,7 +108,7 @@ void plan_range(InstallPlan& plan, const BlockBatch& batch, const Extent& extent
   for (const LayerEntry& entry : plan.lookup.entries) {
     if (!replaces_entry(batch, extent, entry)) {
       add_piece(entry.get_begin());
-      plan_lower_bound(plan, batch, extent, entry);
+      plan_lower_bound(plan, maps, batch, extent, entry);
       range.begin = entry.get_end();
     }
   }
@@ -166,7 +184,7 @@ InstallPlan plan_install(MapSpan maps, const BlockBatch& batch) {
     if (extent.kind == ExtentKind::kData) {
       plan_data(plan, maps, batch, extent, block_index);
     } else {
-      plan_range(plan, batch, extent);
+      plan_range(plan, maps, batch, extent);
     }
   }
   return plan;

@@ -13,9 +13,9 @@ struct InstallPlan {
   LayerLookup lookup;                  // The other fields are valid only if it needs no fetch.
   std::vector<MapEntry> data_entries;  // Each location is an index into the blocks of the batch.
   std::vector<MapEntry> tombstones;    // And lost entries.
-  std::vector<LayerEntry> lowered_entries;  // Lost entries with a lower version, for their own map.
-  // The allocated blocks that replace lost ones, by the first version of the map that lost them.
-  absl::btree_map<LogIndex, std::uint64_t> restored_blocks;
+  // For the map of a lost entry: that entry with a lower version, or a hole that exposes a block.
+  std::vector<LayerEntry> lowered_entries;
+  std::uint64_t restored_blocks = 0;   // The allocated blocks that replace lost ones.
   bool needs_unreadable_page = false;  // To tell whether an extent is newer than the map.
   std::uint64_t allocated_blocks = 0;  // Data entries that replace no data.
 };

@@ -142,7 +142,9 @@ LayerMerger::Outcome LayerMerger::move_next_entries(Task& task, BlockMap& source
   journal_.get_open_group().add_entry(EntryType::kMove, source.volume,
                                       get_object_bytes(source.first_version), plan_bytes);
   layers.move_entries(source, plan);
-  checkpoints_.add_replay_work(plan.size());
+  const LogIndex first_version = layers.get_layer(source.first_version).bounds.begin;
+  checkpoints_.add_replay_work(plan.size() *
+                               layers.get_maps({first_version, source.first_version}).size());
   journal_.finish_mutation();
   pause_for_guests(plan.size());
   return Outcome::kAdvanced;

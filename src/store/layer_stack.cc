@@ -59,6 +59,24 @@ std::size_t LayerStack::count_upper_maps() const {
   return count;
 }
 
+// The trims of a replica whose tombstones would merge if it were complete are not limited, so that
+// guests do not notice its state. It leaves its chain instead.
+bool LayerStack::has_map_space(MapDemand demand) const {
+  const BlockMap& base_map = *maps_.front();
+  const bool has_limited_trims =
+      !layout_.snapshot_indexes.empty() || layout_.has_parent || damaged_block_count_ != 0;
+  if (demand == MapDemand::kTrim) {
+    return !has_limited_trims || updater_.has_share_for_trims(base_map);
+  }
+  if (std::ranges::any_of(maps_, [this](const auto& map) {
+        return updater_.is_blocked_by_unreadable_pages(*map);
+      })) {
+    return false;
+  }
+  return (demand == MapDemand::kRecord && has_limited_trims) ||
+         updater_.has_share_for_recovery(base_map);
+}
+
 void LayerStack::set_layout(const LayerLayout& layout) {
   layout_ = layout;
   for (const auto& map : list_maps(layout_.discarded_versions)) {
@@ -95,8 +113,9 @@ BlockMap& LayerStack::add_map(LogIndex first_version) {
   CATENA_CHECK(
       find_map(first_version) == nullptr && !layout_.discarded_versions.contains(first_version),
       "volume={} first_version={}", volume_, first_version);
+  const BlockMap* base_map = maps_.empty() ? nullptr : maps_.front().get();
   BlockMap& map = **maps_.insert(find_first_map(maps_, first_version),
-                                 updater_.create_map(volume_, first_version));
+                                 updater_.create_map(volume_, first_version, base_map));
   update_tombstone_merging(map);
   updater_.update_repair_space(map, &RepairSpace::set_damaged_block_count, damaged_block_count_);
   return map;

@@ -47,6 +47,9 @@ class LayerStack {
   [[nodiscard]] BlockMap* find_upper_map(LogIndex first_version) const;
   [[nodiscard]] std::size_t count_upper_maps() const;
 
+  // See Store::has_map_space.
+  [[nodiscard]] bool has_map_space(MapDemand demand) const;
+
   // Removes the maps of the discarded versions.
   void set_layout(const LayerLayout& layout);
   // See Store::mark_complete and Store::set_damaged_block_count.

@@ -144,15 +144,48 @@ TEST_F(LayerTest, AdjacentTombstonesOfAnUpperLayerMerge) {
 TEST_F(LayerTest, ScatteredTombstonesOfAnUpperLayerAreLimited) {
   store->mark_complete(kVolume);
   const LogIndex snapshot = create_snapshot();
-  for (std::uint64_t block = 0; store->has_map_space(kVolume); block += 2) {
+  for (std::uint64_t block = 0; store->has_map_space(kVolume, MapDemand::kTrim); block += 2) {
     ASSERT_LT(block, 1'000'000);
     zero({block, block + 1});
   }
   delete_snapshot(snapshot);
   wait_until_idle();
-  EXPECT_TRUE(store->has_map_space(kVolume));
+  EXPECT_TRUE(store->has_map_space(kVolume, MapDemand::kTrim));
   force_checkpoint();  // It returns the data blocks that pages have borrowed.
   expect_clean(0);
+}
+
+// Adds a clone, trims every second block until that is refused, and returns the number of trims.
+std::uint64_t trim_new_clone(TestStore& test, VolumeId volume) {
+  test.store->set_metadata(volume, "");
+  test.store->commit_layout(volume, 0, {}, {.has_parent = true}, "table");
+  test.store->mark_complete(volume);
+  std::uint64_t count = 0;
+  for (; test.store->has_map_space(volume, MapDemand::kTrim) && count < 1'000'000; ++count) {
+    test.zero({2 * count, (2 * count) + 1}, volume);
+  }
+  return count;
+}
+
+TEST_F(LayerTest, TrimsOfOneReplicaLeaveAShareToOthersAndToRecovery) {
+  const std::uint64_t first_count = trim_new_clone(*this, 2);
+  EXPECT_TRUE(store->has_map_space(2, MapDemand::kRecord));
+  EXPECT_TRUE(store->has_map_space(2, MapDemand::kCopiedTombstones));
+  EXPECT_GT(trim_new_clone(*this, 3), first_count / 2);
+}
+
+TEST_F(LayerTest, DataEntitlesItsReplicaToTombstonesThatOthersCannotTake) {
+  store->mark_complete(kVolume);
+  fill_blocks({0, 1000});
+  create_snapshot();
+  for (VolumeId volume = 2; volume < 20; ++volume) {
+    trim_new_clone(*this, volume);
+  }
+  for (std::uint64_t block = 0; block < 4000; block += 2) {
+    ASSERT_TRUE(store->has_map_space(kVolume, MapDemand::kTrim)) << "block=" << block;
+    zero({block, block + 1});
+  }
+  EXPECT_TRUE(store->has_map_space(2, MapDemand::kCopiedTombstones));
 }
 
 TEST_F(LayerTest, DeletionInAStoreWithoutAFreeBlockNeverRaisesTheUsedBlocks) {
@@ -291,9 +324,28 @@ TEST_F(LayerTest, MergeWaitsForARepairThatNeedsNoFreeSpace) {
   expect_clean(10);
 }
 
-// The row of docs/known-issues.md about a deletion beside damage. The source has lost block 0 of
-// the lower layer, which this replica holds, and has no later write of it.
-TEST_F(LayerTest, ExpectedFailureDeletionLeavesAnIntactBlockBelowALostPage) {
+TEST_F(LayerTest, RepairOfAMergingLayerUsesTheSpaceOfEachDamagedPage) {
+  write({0, 10});
+  const LogIndex snapshot = create_snapshot();
+  write({20, 21});
+  force_checkpoint();
+  lose_power();
+  damage_blocks({geometry.get_page_offset(), geometry.get_data_offset()});
+  ASSERT_TRUE(open());
+  store->set_damaged_block_count(kVolume, 21);
+  ASSERT_EQ(read(kVolume, {0, 1}, snapshot)->damaged_blocks.size(), 1);
+  delete_snapshot(snapshot);
+  wait_until_idle();
+
+  EXPECT_TRUE(install(kVolume, make_batch({0, 10, 1}, {{1, 5}}), 0));
+  EXPECT_TRUE(install(kVolume, make_batch({20, 1, 3}, {{1, 5}}), 0));
+  EXPECT_THAT(install(kVolume, make_batch({10, 1, 1}, {{1, 5}}), 0),
+              FailsWith(ErrorCode::kNoSpace, "install needs 1 blocks"));
+}
+
+// The source has lost blocks 0 and 1 of the lower layer, which this replica holds. It has no later
+// write of the first, and may lack one of the second.
+TEST_F(LayerTest, RepairExposesAnIntactBlockBelowALostPageOfADeletedSnapshot) {
   write({0, 10});
   const LogIndex snapshot = create_snapshot();
   force_checkpoint();
@@ -303,8 +355,11 @@ TEST_F(LayerTest, ExpectedFailureDeletionLeavesAnIntactBlockBelowALostPage) {
 
   delete_snapshot(snapshot);
   ASSERT_TRUE(install(kVolume, make_batch({0, 1, 1, ExtentKind::kLost}, {{1, 5}}), 0));
+  ASSERT_TRUE(install(kVolume, make_batch({1, 1, 1, ExtentKind::kLost}, {{1, 3}}), 0));
 
-  EXPECT_THAT(read(kVolume, {0, 1})->damaged_blocks, ElementsAre(0));
+  ASSERT_TRUE(restart());
+  EXPECT_EQ(read_version(0), 1);
+  EXPECT_THAT(read(kVolume, {0, 2})->damaged_blocks, ElementsAre(1));
 }
 
 // Full-sized pages, and more entries in each layer than one lookup or one step of a merge takes.
@@ -488,6 +543,34 @@ TEST_F(LayerCostTest, BlockIsErasedFromTheUpperMapsOfAMergeOnlyOnce) {
   }
   EXPECT_EQ(get_probe_counts()["store.upper_entry_erased"] - previous_count, 100);
   expect_clean(kBlockCount + 1);
+}
+
+class MergeReplayTest : public LayerTest {
+ protected:
+  MergeReplayTest()
+      : LayerTest(StoreGeometry::for_capacity(kGiB).value(), {.merge_time_per_entry = 1s}) {}
+};
+
+// A replay has no layer index, so it erases each written block from all 100 upper maps.
+TEST_F(MergeReplayTest, WritesDuringAMergeOfManyLayersLeaveBoundedWork) {
+  create_snapshot();
+  fill_blocks({0, 5000});  // The merge pauses within these.
+  for (std::uint64_t block = 0; block < 100; ++block) {
+    create_snapshot();
+    write({block, block + 1});
+  }
+  force_checkpoint();
+  write({0, 1});
+  change_layout([this](LogIndex) { layout_.snapshot_indexes.clear(); });
+  fill_blocks({10'000, 50'000});
+  sync();
+  ASSERT_TRUE(store->get_layer_usage(kVolume).front().is_merging);
+
+  lose_power();
+  const std::uint64_t previous_count = get_probe_counts()["store.upper_entry_erased"];
+  ASSERT_TRUE(open());
+
+  EXPECT_LT(get_probe_counts()["store.upper_entry_erased"] - previous_count, 3U << 20U);
 }
 
 TEST_F(LayerCostTest, ListOfChangesReadsOnlyThePagesOfItsLayers) {

@@ -25,7 +25,9 @@ constexpr std::uint64_t kMaxEntrySlotsPerBlock = 5;
 constexpr std::uint64_t kExcessPageDivisor = 5;
 // A checkpoint slot has 24 bytes per overlay entry of 20, and a page needs 24.
 constexpr std::uint64_t kOverlayEntriesPerOverflowPage = 8;
-constexpr std::uint64_t kMaxUsedPercentWithOverflow = 90;
+// Up to these, a store gives data blocks to the excess pages of trims and of recovery.
+constexpr std::uint64_t kMaxUsedPercentForTrims = 90;
+constexpr std::uint64_t kMaxUsedPercentForRecovery = 95;
 // The most blocks that repairs store twice without free space. A batch may span two pages.
 constexpr std::uint64_t kMaxDuplicateBlocks = 2 * kMaxPageEntries;
 constexpr std::uint64_t kMaxUsedPercentWithDuplicates = 99;  // Of any more than that.
@@ -53,6 +55,10 @@ auto list_overlay_entries(const BlockMap& map, Interval range) {
                                map.overlay.upper_bound(range.end - 1));
 }
 
+std::uint64_t count_excess_pages(const BlockMap& map) {
+  return std::max<std::int64_t>(*map.replica_page_balance, 0);
+}
+
 }  // namespace
 
 Error describe_unallocated_block(const BlockMap& map, const MapEntry& entry) {
@@ -73,8 +79,11 @@ MapUpdater::MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases,
   cache_.set_load_handler([this](BlockMap& map, Page page) { handle_page_load(map, page); });
 }
 
-std::shared_ptr<BlockMap> MapUpdater::create_map(VolumeId volume, LogIndex first_version) {
+std::shared_ptr<BlockMap> MapUpdater::create_map(VolumeId volume, LogIndex first_version,
+                                                 const BlockMap* base_map) {
   auto map = std::make_shared<BlockMap>();
+  map->replica_page_balance =
+      base_map == nullptr ? std::make_shared<std::int64_t>() : base_map->replica_page_balance;
   map->id = next_map_id_++;
   map->volume = volume;
   map->first_version = first_version;
@@ -150,6 +159,9 @@ void MapUpdater::update_repair_space(BlockMap& map, void (RepairSpace::*update)(
 // The sweep frees the old locations only when every damaged page of the store has been replaced, so
 // duplicates are allowed only if they suffice for that.
 std::uint64_t MapUpdater::count_replaceable_blocks(const BlockMap& map) const {
+  if (map.repair_space.get_unrepaired_blocks() == 0) {
+    return 0;
+  }
   std::uint64_t page_blocks = 0;
   for (const auto& [id, other] : maps_) {
     page_blocks += other->repair_space.get_page_blocks();
@@ -181,6 +193,13 @@ void MapUpdater::make_progress() {
       update_repair_space(*map, &RepairSpace::record_sweep, map->repair_space.get_unswept_blocks());
     }
   }
+  if (is_exhausted_ && !is_frozen_) {
+    for (const auto& [id, map] : maps_) {
+      if (map->is_removed) {
+        free_removed_pages(*map);
+      }
+    }
+  }
   while (!queue_.empty() && can_start_load() && consume_step()) {
     const std::shared_ptr<BlockMap> map = std::move(queue_.front());
     queue_.pop_front();
@@ -190,6 +209,7 @@ void MapUpdater::make_progress() {
     }
     map->is_queued = false;
     if (map->is_removed && map->pages.empty()) {
+      set_page_balance(*map, 0);
       maps_.erase(map->id);
     }
   }
@@ -200,7 +220,14 @@ void MapUpdater::make_progress() {
 }
 
 bool MapUpdater::is_busy() const {
-  return !queue_.empty() || load_count_ != 0 || mapped_.is_sweeping();
+  return !is_exhausted_ && (!queue_.empty() || load_count_ != 0 || mapped_.is_sweeping());
+}
+
+void MapUpdater::set_exhausted(bool is_exhausted) {
+  if (std::exchange(is_exhausted_, is_exhausted) != is_exhausted && is_exhausted) {
+    count_probe("store.map_exhausted");
+    io_.request_progress();
+  }
 }
 
 void MapUpdater::find_sparse_pages(BlockMap& map) {
@@ -264,10 +291,7 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
     map.written_end = std::max(map.written_end, entry.get_end());
   }
   const auto handle_removed = [&](const MapEntry& removed) {
-    if (!mapped_.remove(map, removed)) {
-      io_.fail(describe_unallocated_block(map, removed));
-    }
-    --map.used_blocks;
+    release_data_entry(map, removed);
     --summary.data_count;
   };
   if (entry.is_data()) {
@@ -333,9 +357,14 @@ void MapUpdater::split_page(BlockMap& map, Page page, std::size_t changed_index)
 
 void MapUpdater::update_excess_pages(BlockMap& map) {
   const std::uint64_t merged_blocks = map.used_blocks - map.overlay_data_count;
-  const std::uint64_t count = subtract_saturating(
-      map.pages.size(), (merged_blocks * kMaxEntrySlotsPerBlock / max_page_entries_) + 1);
-  excess_page_count_ += count - std::exchange(map.excess_page_count, count);
+  const std::uint64_t max_count = (merged_blocks * kMaxEntrySlotsPerBlock / max_page_entries_) + 1;
+  set_page_balance(map, std::ssize(map.pages) - static_cast<std::int64_t>(max_count));
+}
+
+void MapUpdater::set_page_balance(BlockMap& map, std::int64_t balance) {
+  excess_page_count_ -= count_excess_pages(map);
+  *map.replica_page_balance += balance - std::exchange(map.page_balance, balance);
+  excess_page_count_ += count_excess_pages(map);
 }
 
 void MapUpdater::check_density(BlockMap& map, Page page) {
@@ -560,20 +589,38 @@ void MapUpdater::join_pages(BlockMap& map, Page right) {
 }
 
 // Excess pages last only where tombstones cannot merge: in an incomplete replica, between lost
-// entries, or above another map or a parent.
-bool MapUpdater::has_space(const BlockMap& map) {
-  // The entries above an unreadable page stay in the overlay, which must fit into a checkpoint, and
-  // the blocks that they replace stay allocated.
-  if ((overlay_size_ > policy_.get_overlay_limit(get_used_blocks()) * 3 / 4 ||
-       (map.repair_space.get_page_blocks() != 0 && is_filled_by_duplicates())) &&
-      std::ranges::any_of(map.pages, [](const auto& page) { return page.second.is_unreadable; })) {
-    return false;
-  }
+// entries, or above another map or a parent. Trims get half of them, and one replica at most half
+// as many as that leaves to the others.
+bool MapUpdater::has_share_for_trims(const BlockMap& map) {
+  const std::uint64_t count = count_excess_pages(map);
+  return count == 0 || (excess_page_count_ + (2 * count) < get_max_excess_pages() / 2 &&
+                        has_overflow_space(kMaxUsedPercentForTrims));
+}
+
+// One replica gets at most twice as many as remain.
+bool MapUpdater::has_share_for_recovery(const BlockMap& map) {
+  const std::uint64_t count = count_excess_pages(map);
+  return count == 0 || (excess_page_count_ + (count / 2) < get_max_excess_pages() &&
+                        has_overflow_space(kMaxUsedPercentForRecovery));
+}
+
+std::uint64_t MapUpdater::get_max_excess_pages() const {
+  return (geometry_.page_blocks / kExcessPageDivisor) +
+         (geometry_.get_overlay_limit() / kOverlayEntriesPerOverflowPage);
+}
+
+bool MapUpdater::has_overflow_space(std::uint64_t max_used_percent) {
   const std::uint64_t count = count_overflow_pages();
-  return map.excess_page_count == 0 || count == 0 ||
-         (count < geometry_.get_overlay_limit() / kOverlayEntriesPerOverflowPage &&
-          (get_used_blocks() + count) * 100 <
-              geometry_.capacity_blocks * kMaxUsedPercentWithOverflow);
+  return count == 0 ||
+         (get_used_blocks() + count) * 100 < geometry_.capacity_blocks * max_used_percent;
+}
+
+// The entries above an unreadable page stay in the overlay, which must fit into a checkpoint, and
+// the blocks that they replace stay allocated.
+bool MapUpdater::is_blocked_by_unreadable_pages(const BlockMap& map) {
+  return (overlay_size_ > policy_.get_overlay_limit(get_used_blocks()) * 3 / 4 ||
+          (map.repair_space.get_page_blocks() != 0 && is_filled_by_duplicates())) &&
+         std::ranges::any_of(map.pages, [](const auto& page) { return page.second.is_unreadable; });
 }
 
 // A store that is this full defers no merge, so the overlay of a damaged map is above such pages.
@@ -624,6 +671,47 @@ void MapUpdater::remove_empty_page(BlockMap& map) {
   }
   cache_.remove_page(summary);
   map.pages.clear();
+}
+
+// Frees the last pages of a removed map without writing one, which a merge of its hole would need.
+// A checkpoint then makes their locations available. Only the first page may begin at block 0.
+void MapUpdater::free_removed_pages(BlockMap& map) {
+  for (auto page = map.pages.end(); page != map.pages.begin() && remaining_steps_ != 0;) {
+    --page;
+    PageSummary& summary = page->second;
+    if (summary.is_damaged || (page->first == 0 && map.pages.size() > 1)) {
+      continue;
+    }
+    if (!summary.is_loaded()) {
+      if (summary.cached == nullptr && can_start_load()) {
+        count_load();
+        cache_.fetch(map, {page->first}, [this, owner = maps_.at(map.id)](const PageCache::Pins&) {
+          --load_count_;
+          if (is_exhausted_ && !is_frozen_) {  // While the page is pinned.
+            free_removed_pages(*owner);
+          }
+        });
+      }
+      return;
+    }
+    count_probe("store.removed_page_freed");
+    --remaining_steps_;
+    for (const MapEntry& entry : summary.cached->entries) {
+      if (entry.is_data()) {
+        release_data_entry(map, entry);
+      }
+    }
+    cache_.remove_page(summary);
+    page = map.pages.erase(page);
+    update_excess_pages(map);
+  }
+}
+
+void MapUpdater::release_data_entry(BlockMap& map, const MapEntry& entry) {
+  if (!mapped_.remove(map, entry)) {
+    io_.fail(describe_unallocated_block(map, entry));
+  }
+  --map.used_blocks;
 }
 
 void MapUpdater::drop_page(BlockMap& map, Page page) {

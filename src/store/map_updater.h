@@ -33,7 +33,9 @@ class MapUpdater {
              const StoreOptions& options);
 
   void set_damage_handler(DamageHandler handler) { damage_handler_ = std::move(handler); }
-  std::shared_ptr<BlockMap> create_map(VolumeId volume, LogIndex first_version);
+  // `base_map` is the lowest map of the replica, or null for that map itself.
+  std::shared_ptr<BlockMap> create_map(VolumeId volume, LogIndex first_version,
+                                       const BlockMap* base_map = nullptr);
   // Releases the blocks of `map` in the background, and then unregisters it.
   void remove_map(BlockMap& map);
   // Replaces whatever `map` holds in the range of `entry`, and releases the replaced data.
@@ -50,8 +52,13 @@ class MapUpdater {
   // While frozen, no page and no mapped reference changes. The initial state is frozen.
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   void make_progress();
-  // Returns whether background work remains that does not depend on a damaged page.
+  // Returns whether background work remains that depends neither on a damaged page nor on the end
+  // of an exhaustion.
   [[nodiscard]] bool is_busy() const;
+  // Declares whether a page can get a location only after a map was removed. Until then, entries
+  // stay in the overlays.
+  void set_exhausted(bool is_exhausted);
+  [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   [[nodiscard]] bool can_merge() const { return !is_frozen_ && cache_.can_modify_pages(); }
   // Queues the pages of `map` that can be joined or compacted.
   void find_sparse_pages(BlockMap& map);
@@ -79,8 +86,12 @@ class MapUpdater {
   void restore_page(BlockMap& map, Interval range);
   // Returns how many lost blocks of `map` can be restored without other free space.
   [[nodiscard]] std::uint64_t count_replaceable_blocks(const BlockMap& map) const;
-  // See Store::has_map_space.
-  [[nodiscard]] bool has_space(const BlockMap& map);
+  [[nodiscard]] bool has_excess_pages() const { return excess_page_count_ != 0; }
+  // The following two return whether the replica of `map` may get another excess page.
+  [[nodiscard]] bool has_share_for_trims(const BlockMap& map);
+  [[nodiscard]] bool has_share_for_recovery(const BlockMap& map);
+  // Returns whether more entries above the unreadable pages of `map` would fill the store.
+  [[nodiscard]] bool is_blocked_by_unreadable_pages(const BlockMap& map);
   // Returns whether background work has lowered the used blocks since the previous call.
   bool take_background_release() { return std::exchange(has_background_release_, false); }
 
@@ -97,6 +108,9 @@ class MapUpdater {
   void apply_to_page(BlockMap& map, Page page, const MapEntry& entry);
   void split_page(BlockMap& map, Page page, std::size_t changed_index);
   void update_excess_pages(BlockMap& map);
+  void set_page_balance(BlockMap& map, std::int64_t balance);
+  [[nodiscard]] std::uint64_t get_max_excess_pages() const;
+  [[nodiscard]] bool has_overflow_space(std::uint64_t max_used_percent);
   void check_density(BlockMap& map, Page page);
   [[nodiscard]] bool can_join(const BlockMap& map, Page right) const;
   [[nodiscard]] bool can_compact(const BlockMap& map, const PageSummary& summary) const;
@@ -111,6 +125,8 @@ class MapUpdater {
   bool require_pages(BlockMap& map, const PageKeys& keys);
   void join_pages(BlockMap& map, Page right);
   void remove_empty_page(BlockMap& map);
+  void free_removed_pages(BlockMap& map);
+  void release_data_entry(BlockMap& map, const MapEntry& entry);
   void drop_page(BlockMap& map, Page page);
   void handle_page_load(BlockMap& map, Page page);
   [[nodiscard]] bool can_start_load() const;
@@ -122,7 +138,7 @@ class MapUpdater {
   ReleaseQueue& releases_;
   std::size_t max_page_entries_;
   StoreGeometry geometry_;
-  std::uint64_t excess_page_count_ = 0;  // Of all maps.
+  std::uint64_t excess_page_count_ = 0;  // The sum of the replicas' positive page balances.
   std::uint64_t reserved_blocks_ = 0;
   DamageHandler damage_handler_;
   MergePolicy policy_;
@@ -137,6 +153,7 @@ class MapUpdater {
   std::size_t load_credit_ = 0;
   std::size_t remaining_steps_ = 0;
   bool is_frozen_ = true;
+  bool is_exhausted_ = false;
   bool has_unswept_blocks_ = false;  // In the RepairSpace of any map.
   bool has_background_release_ = false;
 };

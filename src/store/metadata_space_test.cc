@@ -51,7 +51,7 @@ std::uint64_t fill_with_stripes(TestStore& test, VolumeId volume, std::uint64_t 
 }
 
 void trim_until_map_is_full(TestStore& test, VolumeId volume) {
-  for (std::uint64_t block = 1; test.store->has_map_space(volume); block += 2) {
+  for (std::uint64_t block = 1; test.store->has_map_space(volume, MapDemand::kRecord); block += 2) {
     ASSERT_LT(block, 2'000'000);
     test.zero({block, block + 1}, volume);
   }
@@ -72,7 +72,7 @@ TEST_P(TrimPatternTest, MapsOfAFullStoreFitIntoTheMapArea) {
     used_blocks += fill_with_stripes(test, volume, test.geometry.capacity_blocks / volume_count,
                                      {(entry_count - extra_trim_count + 1) / 2, extra_trim_count});
     ASSERT_TRUE(test.restart());
-    EXPECT_TRUE(test.store->has_map_space(volume));
+    EXPECT_TRUE(test.store->has_map_space(volume, MapDemand::kRecord));
   }
   test.expect_clean(used_blocks);
 }
@@ -121,7 +121,7 @@ TEST(MetadataSpaceTest, TombstonesOfAnIncompleteReplicaLeaveSpaceForTheMapsOfAFu
   EXPECT_LE(test.store->get_space_usage().used_blocks, test.geometry.capacity_blocks);
   test.store->mark_complete(kVolume);
   test.wait_until_idle();
-  EXPECT_TRUE(test.store->has_map_space(kVolume));
+  EXPECT_TRUE(test.store->has_map_space(kVolume, MapDemand::kRecord));
   test.lose_power();
   EXPECT_TRUE(test.check()->is_clean());
   EXPECT_EQ(test.check()->used_blocks, used_blocks);
@@ -136,9 +136,45 @@ TEST(MetadataSpaceTest, TrimsInALostRangeAreLimited) {
   ASSERT_TRUE(test.install(
       kVolume, {{{0, kTebibyteBlocks, 0, ExtentKind::kTombstone}}, {}, kAllVersions, true}, 0));
   test.wait_until_idle();
-  EXPECT_TRUE(test.store->has_map_space(kVolume));
+  EXPECT_TRUE(test.store->has_map_space(kVolume, MapDemand::kRecord));
   test.expect_clean(0);
 }
+
+// The parameter is the number of trims after which the offending volume writes a block, or 0.
+class ExhaustedStoreTest : public testing::TestWithParam<std::uint64_t> {};
+
+// Version 0.3.0 admitted trims within a block without a limit, until pages filled the data area.
+TEST_P(ExhaustedStoreTest, OpensWithItsDataAndRecoversAfterARemoval) {
+  TestStore test(StoreGeometry::for_capacity(4 * kMiB).value(), {.map_cache_pages = 16});
+  test.write({0, 50});
+  test.store->mark_complete(kVolume);
+  test.store->set_metadata(2, "");
+  for (std::uint64_t index = 1; test.store->has_map_space(kVolume, MapDemand::kTrim); ++index) {
+    ASSERT_FALSE(test.failure) << test.failure->message;
+    const bool has_data = GetParam() != 0 && index % GetParam() == 0 && index < 300'000;
+    test.write({2 * index, (2 * index) + 1}, 2, has_data);
+  }
+  for (std::uint64_t block = 1; block < 8000; block += 2) {  // More than an overlay may hold.
+    test.zero({block, block + 1}, 2);
+  }
+  test.force_checkpoint();
+
+  ASSERT_TRUE(test.restart());
+  test.wait_until_idle();
+  EXPECT_FALSE(test.store->has_map_space(kVolume, MapDemand::kTrim));
+  EXPECT_EQ(test.read_version(49), 1);
+  const SpaceUsage usage = test.store->get_space_usage();
+  EXPECT_GE(usage.used_blocks, usage.capacity_blocks + usage.withheld_blocks);
+
+  test.store->remove_replica(2);
+  test.wait_until_idle();
+  EXPECT_TRUE(test.store->has_map_space(kVolume, MapDemand::kTrim));
+  test.write({50, 100});
+  test.force_checkpoint();
+  test.expect_clean(100);
+}
+
+INSTANTIATE_TEST_SUITE_P(DataIntervals, ExhaustedStoreTest, testing::Values(0, 1000));
 
 // Servers of version 0.2.0 did not limit these, so a log may hold three times a checkpoint slot.
 TEST(MetadataSpaceTest, UncommittedTrimsBeyondTheirLimitFitIntoACheckpoint) {

@@ -224,13 +224,13 @@ TEST_F(ReadErrorTest, EntriesAboveAnUnreadablePageFitIntoACheckpoint) {
   store->mark_complete(kVolume);
   fail_page_reads();
   EXPECT_TRUE(is_damaged(999));
-  for (std::uint64_t block = 1000; store->has_map_space(kVolume); block += 2) {
+  for (std::uint64_t block = 1000; store->has_map_space(kVolume, MapDemand::kRecord); block += 2) {
     ASSERT_LT(block, 100'000);
     zero({block, block + 1});
   }
   force_checkpoint();
   end_read_errors();
-  EXPECT_TRUE(store->has_map_space(kVolume));
+  EXPECT_TRUE(store->has_map_space(kVolume, MapDemand::kRecord));
   expect_clean(1000);
 }
 

@@ -335,12 +335,12 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       blocks = make_error(ErrorCode::kCorruption, "it has {} blocks but inline_block_count={}",
                           blocks->size(), inline_count);
     }
-    // The next recovery may need these blocks too, even if they are released.
-    if (blocks &&
-        std::ranges::count(*blocks, state_->get_backup_location(), &DataReference::location) != 0) {
-      state_->backup_offset.reset();
+    if (!blocks) {
+      return describe_invalid_group(group, blocks.error());
     }
-    return blocks ? blocks : describe_invalid_group(group, blocks.error());
+    std::ranges::transform(*blocks, std::back_inserter(state_->unconfirmed_locations),
+                           &DataReference::location);
+    return blocks;
   }
 
   // Returns an empty span if the block fails its checksum.

@@ -39,6 +39,7 @@ class RepairSpace {
   }
 
   [[nodiscard]] std::uint64_t get_page_blocks() const { return page_blocks_; }
+  [[nodiscard]] std::uint64_t get_unrepaired_blocks() const { return unrepaired_blocks_; }
   [[nodiscard]] std::uint64_t get_unswept_blocks() const { return unswept_blocks_; }
   [[nodiscard]] std::uint64_t count_dropped_blocks() const {
     return subtract_saturating(unrepaired_blocks_, page_blocks_ - unswept_blocks_);

@@ -259,13 +259,14 @@ std::size_t ReplicaIndex::apply_record(LayerStack& layers, const StoredRecord& r
   if (record.blocks.empty()) {
     const Interval range{header.first_block, header.first_block + header.block_count};
     layers.put_in_layer(layer, MapEntry::for_range(range, header.index, EntryKind::kTombstone));
-    return 1;
+    return layer.maps.size();
   }
   std::uint64_t block = header.first_block;
   for (const DataReference& data : record.list_data_references()) {
     layers.put_in_layer(layer, MapEntry::for_data(block++, header.index, data));
   }
-  return record.blocks.size();
+  // A replay has no layer index, so it may erase each block from every upper map.
+  return record.blocks.size() * layer.maps.size();
 }
 
 void ReplicaIndex::release_blocks(const StoredRecord& record) {

@@ -157,6 +157,13 @@ struct SpaceUsage {
   std::uint64_t max_record_bytes = 0;
 };
 
+// What a caller is about to add to the block map of a replica.
+enum class MapDemand : std::uint8_t {
+  kTrim,              // A new record with a tombstone, at the head of its chain.
+  kRecord,            // Any record or copied data, if the replica is incomplete or has lost blocks.
+  kCopiedTombstones,  // Extents without data that are no repair, for such a replica.
+};
+
 class StoreListener {
  public:
   virtual ~StoreListener() = default;
@@ -218,11 +225,10 @@ class Store {
   // snapshot keeps its slot until its layer is merged.
   [[nodiscard]] virtual std::uint64_t count_free_slots() const = 0;
   [[nodiscard]] bool can_add_replica() const { return count_free_slots() != 0; }
-  // Returns false if the replica has more tombstones than its share, and the space for such excess
-  // is used up, or if writes above its unreadable map pages would fill the store. If it is
-  // incomplete or has lost blocks, the caller then adds no record to it, and no extent except for a
-  // repair. If it has snapshots or a parent, the caller adds no trim.
-  [[nodiscard]] virtual bool has_map_space(VolumeId volume) const = 0;
+  // Returns false if the caller must not add `demand`: the replica has used its share of the pages
+  // for tombstones that cannot merge, writes above its unreadable map pages would fill the store,
+  // or no page has a location. Trims leave half of those pages to recovery.
+  [[nodiscard]] virtual bool has_map_space(VolumeId volume, MapDemand demand) const = 0;
 
   // Replaces the replica's metadata (at most 32 KiB), and creates an empty replica if none exists.
   // Volume 0 is an ordinary replica to the store; the server keeps its own metadata there.

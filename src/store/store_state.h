@@ -35,6 +35,9 @@ struct StoreState {
   std::optional<std::uint64_t> backup_offset;
   // Installed by an unconfirmed group of format 1, so they may be torn.
   std::vector<std::pair<VolumeId, MapEntry>> unverified_blocks;
+  // Of the recovered groups that are not confirmed or not settled. The next recovery may verify or
+  // rewrite these blocks, even if they are released.
+  std::vector<Location> unconfirmed_locations;
   LogCursor log_end;  // Where recovery stopped.
 };
 

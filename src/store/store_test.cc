@@ -537,16 +537,16 @@ TEST(StoreTest, EndlessTrimsOfAnIncompleteReplicaStopOnlyThatReplicaAndLoseNothi
   test.write({0, 50});
   test.store->set_metadata(2, "");
   test.write({kTebibyteBlocks, kTebibyteBlocks + 10}, 2);
-  for (std::uint64_t index = 0; test.store->has_map_space(2); ++index) {
+  for (std::uint64_t index = 0; test.store->has_map_space(2, MapDemand::kRecord); ++index) {
     ASSERT_LT(index, 500'000);
     const std::uint64_t block = index * 2654435761U % kTebibyteBlocks;
     test.zero({block, block + 1}, 2);
   }
-  EXPECT_TRUE(test.store->has_map_space(kVolume));
+  EXPECT_TRUE(test.store->has_map_space(kVolume, MapDemand::kRecord));
   test.write({50, 100});
   test.store->mark_complete(2);
   test.wait_until_idle();
-  EXPECT_TRUE(test.store->has_map_space(2));
+  EXPECT_TRUE(test.store->has_map_space(2, MapDemand::kRecord));
   test.expect_clean(110);
 }
 

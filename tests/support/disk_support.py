@@ -3,11 +3,13 @@ import contextlib
 import mmap
 import os
 import signal
+import struct
 import subprocess
 
 from harness import BLOCK_SIZE, require_condition
 
 GATEWAYS = ["gateway-1", "gateway-2"]
+PAGE_ENTRY_BYTES = 204 * 20
 MARKED_BLOCK = b"the damaged one " * (BLOCK_SIZE // 16)
 
 
@@ -43,3 +45,13 @@ def damage_marked_block(cluster, servers):
                 offset = store.find(MARKED_BLOCK)
                 require_condition(offset >= 0, f"server={server} lacks the marked block")
                 store[offset:offset + 4] = b"####"
+
+
+def find_map_pages(store_path, block):
+    """Returns the offset of each stored map page that has an entry for `block`."""
+    with open(store_path, "rb") as store:
+        log_blocks, checkpoint_blocks, page_blocks = struct.unpack_from("<3Q", store.read(136), 64)
+        area_offset = (1 + log_blocks + 2 * checkpoint_blocks) * BLOCK_SIZE
+        area = os.pread(store.fileno(), page_blocks * BLOCK_SIZE, area_offset)
+    return [area_offset + offset for offset in range(0, len(area), BLOCK_SIZE)
+            if (block,) in struct.iter_unpack("<I16x", area[offset:offset + PAGE_ENTRY_BYTES])]

@@ -1,18 +1,4 @@
-"""A server that restarts while many layers merge needs more memory than it has recently stored
-data.
-
-Promise: 1.2 GiB of memory for each TiB stored, and 256 MiB for waiting requests and a store of 7
-TB restarts within 5 s.
-
-All 128 snapshots of a busy volume are deleted, the guest writes 500 MiB, and a server is killed
-before the merge ends. Its store of 900 MiB then takes about 10 s and 700 MiB of memory to open.
-Both grow with the blocks written since the last checkpoint, of which there may be 3 million.
-
-Cause: a write in a merging layer puts a hole into each upper map up to the block's bound in the
-layer index (`LayerStack::put_in_maps`). A checkpoint restores every bound as that of the highest
-map (`ReplicaIndex::replay_map_entries`), so the replay adds 127 overlay entries for each block
-where the original write added at most one. `ReplicaIndex::commit` counts one for the replay limit.
-"""
+"""A server that restarts while 128 layers merge under writes needs bounded memory."""
 import concurrent.futures
 import os
 import re
@@ -49,7 +35,6 @@ def get_peak_memory_mib(cluster, server):
     return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) // 1024
 
 
-@pytest.mark.open_bug("trigger")
 @pytest.mark.parametrize("is_merging", [False, True], ids=["control", "trigger"])
 def test_restart_needs_little_memory(start_cluster, is_merging):
     cluster = start_cluster(capacity="2G", settings=[

@@ -1,18 +1,6 @@
-"""`snapshot delete` makes a block unreadable for good, although one member holds it intact.
+"""A block stays readable if a snapshot is deleted above its only intact copy.
 
-Promise: a block that fails its checksum is fetched from another member and only a block that is
-damaged on every copy returns EIO.
-
-The head has the only intact copy of a block that was written before a snapshot. Its map page of
-the layer above the snapshot is damaged. That page does not have the block, and it is intact on the
-other members. While the snapshot exists, each layer is repaired by itself and nothing is lost.
-If the snapshot is deleted before the damage is found, the block reads as EIO for good, and `status`
-reports it as damaged on every copy.
-
-Cause: in the merged layer the damaged page becomes a lost entry that hides the lower map
-(`LayerStack::handle_damaged_page`). The repair learns from another member that the block's last
-write has the version that the lower map holds, but `plan_lower_bound` (src/store/install_plan.cc)
-only lowers the lost entry to that version. Nothing ever exposes the hidden block again.
+The head holds that copy below a damaged map page, which is intact on the other members.
 """
 import os
 import struct
@@ -47,7 +35,6 @@ def flip_bit(store_path, offset):
         os.pwrite(store.fileno(), bytes([os.pread(store.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
-@pytest.mark.open_bug("trigger")
 @pytest.mark.parametrize("deletes_snapshot", [False, True], ids=["control", "trigger"])
 def test_intact_block_stays_readable(start_cluster, deletes_snapshot):
     cluster = start_cluster(capacity="16M", settings=["recovery.scrub_interval=0"])

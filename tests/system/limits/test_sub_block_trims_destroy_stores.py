@@ -1,26 +1,12 @@
-"""Trims of 512 bytes above a snapshot fail the stores of a volume, and they never open again.
-
-Promise: an acknowledged write survives, other volumes are unaffected, and docs/architecture.md
-("trims get ENOSPC once they exceed their share of the map").
-
-One guest trims single sectors of unwritten blocks of a volume that has a snapshot. Each trim leaves
-a tombstone that cannot merge. The map pages take the whole data area, each store fails with "block
-map area ... is full, and so is the data area", and every later start exits with that error. That
-happens to two or all three servers of the chain, so their other volumes lose these copies.
-
-Cause: the gateway sends a trim of less than a block as a write of zeroes. For a hole,
-`merge_into_block` returns no data, so `Sequencer::try_append_write` (src/chain/sequencer.cc)
-appends a tombstone. Only `try_append_trim` checks `refuses_trims`, and a record without data needs
-neither free space nor credit. A store that has reached that state fails again in
-`DiskStore::provide_page_locations` while it replays its log.
-"""
+"""No number of trims within a block above a snapshot fails a store or harms another volume."""
 import os
 import subprocess
 import time
 
 import pytest
 
-from harness import BLOCK_SIZE, SetupError
+from cluster import REPOSITORY
+from harness import BLOCK_SIZE, CATENA_BINARY, SetupError, make_block, require_condition
 
 SERVERS = ["storage-1", "storage-2", "storage-3"]
 BYSTANDER_BLOCKS = 768  # 3 MiB, on servers of 4 MiB.
@@ -55,7 +41,6 @@ def run_trims(cluster, volume, trim_size):
         process.wait()
 
 
-@pytest.mark.open_bug("trigger")
 @pytest.mark.parametrize("has_snapshot, trim_size", [(False, 512), (True, BLOCK_SIZE), (True, 512)],
                          ids=["control_without_snapshot", "control_whole_blocks", "trigger"])
 def test_other_volume_survives_trims(start_cluster, has_snapshot, trim_size):
@@ -84,3 +69,24 @@ def test_other_volume_survives_trims(start_cluster, has_snapshot, trim_size):
     assert (errors, is_content_correct) == ({}, True), (
         f"{len(errors)} stores do not open: errors={errors} {is_content_correct=}")
     assert find_store_failures(cluster) == []
+
+
+def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster):
+    cluster = start_cluster(capacity="4M", binary=REPOSITORY / "build/releases/0.3.0/catena")
+    cluster.run_command("volume", "create", "bystander", "--size", "16M")
+    cluster.run_command("volume", "create", "v", "--size", "100G")
+    expected_content = os.urandom(BYSTANDER_BLOCKS * BLOCK_SIZE)
+    client = cluster.connect_client("bystander")
+    client.write_data(expected_content, 0)
+    client.close_connection()
+    cluster.run_command("snapshot", "create", "v@s")
+    run_trims(cluster, "v", 512)
+    require_condition(len(find_store_failures(cluster)) >= 2, "the stores have not failed")
+
+    cluster.restart_with_binary(CATENA_BINARY)
+
+    client = cluster.connect_client("bystander")
+    assert client.read_data(0, BYSTANDER_BLOCKS) == expected_content
+    cluster.run_command("volume", "delete", "v", "--force")
+    client.write_data(make_block("A"), 0)
+    assert client.read_data(0) == make_block("A") and cluster.wait_for_health()

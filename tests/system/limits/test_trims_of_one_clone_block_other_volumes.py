@@ -1,16 +1,4 @@
-"""One guest's trims must not make other tenants' volumes fail trims or stay at two copies.
-
-Promises: a returning server catches up by the published deadline, ENOSPC only past the end or on
-a full server.
-
-A trim of a clone, or above a snapshot, leaves a tombstone that cannot merge, even where nothing was
-ever written. The share of map pages for those is one counter for the whole store, with no limit for
-a volume (`MapUpdater::has_space`). Once an empty clone has used it up, on servers over 70% free:
-
-- any other volume with a snapshot gets ENOSPC for its trims as soon as it has one excess page;
-- a replica of such a volume that misses one write cannot catch up, because
-  `ReplicaLog::is_map_full` makes `GrantedTask::install` refuse every batch, also of plain data.
-"""
+"""One guest's trims leave the other volumes a share of the map, for trims and for catch-ups."""
 import errno
 import time
 
@@ -19,8 +7,8 @@ import pytest
 from harness import BLOCK_SIZE, make_block, require_condition
 from limit_support import trim_alternate_blocks
 
-# The limit of a store of 64 MiB is about 495,000.
-CLONE_TRIM_COUNTS = [pytest.param(300_000, id="control"), pytest.param(600_000, id="exhausted")]
+# The share of a volume in a store of 64 MiB is about 82,000.
+CLONE_TRIM_COUNTS = [pytest.param(50_000, id="control"), pytest.param(600_000, id="exhausted")]
 VICTIM_TRIM_COUNT = 1000
 
 
@@ -44,7 +32,6 @@ def trim_empty_clone(cluster, trim_count):
     require_condition(free_fraction > 0.7, f"free_fraction={free_fraction}")
 
 
-@pytest.mark.open_bug("exhausted")
 @pytest.mark.parametrize("clone_trim_count", CLONE_TRIM_COUNTS)
 def test_other_tenant_can_trim(cluster, clone_trim_count):
     victim = create_victim(cluster)
@@ -53,7 +40,6 @@ def test_other_tenant_can_trim(cluster, clone_trim_count):
     assert trim_alternate_blocks(victim, 1024, VICTIM_TRIM_COUNT) == 0
 
 
-@pytest.mark.open_bug("exhausted")
 @pytest.mark.parametrize("clone_trim_count", CLONE_TRIM_COUNTS)
 def test_other_tenant_regains_three_copies_after_a_restart(cluster, clone_trim_count):
     victim = create_victim(cluster)

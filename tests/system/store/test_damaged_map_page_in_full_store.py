@@ -1,18 +1,17 @@
 """One flipped bit in a map page of one member, on servers that are nearly or completely full."""
 import errno
 import os
-import struct
 import time
 
 import nbd
 import pytest
 
+from disk_support import find_map_pages
 from harness import BLOCK_SIZE, HEAL_TIMEOUT, require_condition, wait_until
 
 CAPACITY_BLOCKS = 512 * 256  # 512 MiB.
 WRITE_BLOCKS = 64
 DAMAGED_BLOCK = 1000
-PAGE_ENTRY_BYTES = 204 * 20
 CACHE_EVICTION_DELAY = 12  # An idle store keeps only 1 MiB of map pages after 5 to 10 s.
 
 
@@ -26,16 +25,6 @@ def fill_volume(client, block_count):
             require_condition(error.errnum == errno.ENOSPC, f"unexpected error={error}")
             return block
     return block_count
-
-
-def find_map_pages(store_path, block):
-    """Returns the offset of each stored map page that has an entry for `block`."""
-    with open(store_path, "rb") as store:
-        log_blocks, checkpoint_blocks, page_blocks = struct.unpack_from("<3Q", store.read(136), 64)
-        area_offset = (1 + log_blocks + 2 * checkpoint_blocks) * BLOCK_SIZE
-        area = os.pread(store.fileno(), page_blocks * BLOCK_SIZE, area_offset)
-    return [area_offset + offset for offset in range(0, len(area), BLOCK_SIZE)
-            if (block,) in struct.iter_unpack("<I16x", area[offset:offset + PAGE_ENTRY_BYTES])]
 
 
 def flip_bit_in_map_page(store_path, block):

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "sim/campaign/clone_check.h"
 #include "sim/campaign/damage_injector.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/healing_check.h"
@@ -490,6 +491,9 @@ class SeedRun {
     }
     if (!is_space_scarce()) {
       check_spread();
+    }
+    if (!is_space_scarce()) {
+      check_settled_clones(cluster_);
     }
     workload_.read_volumes();
     clones_.verify_all_views();

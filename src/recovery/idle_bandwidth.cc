@@ -18,30 +18,39 @@ std::optional<IdleBandwidth> CopyQueue::reserve_idle_bandwidth(std::span<const N
       (!waiting_.empty() && waiting_.begin()->first.urgency < kScrubUrgency)) {
     return std::nullopt;
   }
-  std::uint64_t max_use_count = 2;
+  std::vector<ServerIndex> indexes;
   for (const NodeId server : servers) {
-    max_use_count = std::max<std::uint64_t>(max_use_count, std::ranges::count(servers, server));
+    if (indexes.emplace_back(zone_.find_server(server)) == kNoServer) {
+      return std::nullopt;
+    }
+  }
+  const auto get_host = [this](ServerIndex index) {
+    return zone_.get_server(index).location[kHostLevel];
+  };
+  std::uint64_t max_server_uses = 2;
+  std::uint64_t max_host_uses = 1;
+  for (const ServerIndex index : indexes) {
+    max_server_uses = std::max<std::uint64_t>(max_server_uses, std::ranges::count(indexes, index));
+    max_host_uses = std::max<std::uint64_t>(max_host_uses,
+                                            std::ranges::count(indexes, get_host(index), get_host));
   }
   const GrantBudgets budgets(zone_);
   const std::uint64_t rate =
-      std::min(budgets.server_bandwidth / max_use_count,
-               std::min(budgets.rack_bandwidth, budgets.zone_bandwidth) / servers.size()) /
+      std::min({budgets.server_bandwidth / max_server_uses, budgets.host_bandwidth / max_host_uses,
+                std::min(budgets.rack_bandwidth, budgets.zone_bandwidth) / servers.size()}) /
       kShareDivisor;
   const IdleBandwidth bandwidth{
       .id = next_grant_id_++,
       .rate = std::max<std::uint64_t>(rate, 1),
       .burst_bytes = get_grant_burst_bytes(rate, kPreferredBurstBytes) / kBlockSize * kBlockSize};
-  for (const NodeId server : servers) {
-    const ServerIndex index = zone_.find_server(server);
-    const std::optional<Route> route =
-        index == kNoServer ? std::nullopt
-                           : std::optional(ledger_.make_route(index, index, kPreferredBurstBytes));
-    if (!route || ledger_.get_available_rate(*route) < bandwidth.rate) {
+  for (const ServerIndex index : indexes) {
+    const Route route = ledger_.make_route(index, index, kPreferredBurstBytes);
+    if (ledger_.get_available_rate(route) < bandwidth.rate) {
       release_idle_bandwidth(bandwidth);
       return std::nullopt;
     }
-    ledger_.add_grant(*route, bandwidth.rate);
-    idle_routes_.emplace(bandwidth.id, *route);
+    ledger_.add_grant(route, bandwidth.rate);
+    idle_routes_.emplace(bandwidth.id, route);
   }
   return bandwidth;
 }

@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "config/catalog/clone_ancestors.h"
 #include "wire/codec.h"
+#include "wire/flatten_step.h"
 
 namespace catena::config {
 namespace {
@@ -13,7 +15,7 @@ constexpr Duration kTickInterval = 10ms;
 constexpr Duration kStepTimeout = 1s;
 constexpr Duration kWaitInterval = 100ms;
 constexpr Duration kErrorRetryDelay = 5s;
-constexpr std::size_t kMaxActiveCount = 64;
+constexpr std::size_t kMaxVisitCount = 64;  // In one tick.
 
 std::string describe_history(const proto::Volume& volume, const proto::SnapshotTable& table) {
   const auto& discarded = table.discarded_versions();
@@ -24,13 +26,13 @@ std::string describe_history(const proto::Volume& volume, const proto::SnapshotT
 
 // Returns the members of the clone and of its ancestors.
 std::vector<NodeId> list_involved_servers(const Catalog& catalog, VolumeId id) {
+  std::vector<VolumeId> volumes = list_ancestors(catalog, catalog.get_volume(id).volume().spec());
+  volumes.push_back(id);
   std::vector<NodeId> servers;
-  for (const proto::VolumeRecord* record = catalog.find_volume(id); record != nullptr;) {
-    for (const proto::Member& member : record->volume().members()) {
+  for (const VolumeId volume : volumes) {
+    for (const proto::Member& member : catalog.get_volume(volume).volume().members()) {
       servers.push_back(NodeId{member.server()});
     }
-    const proto::VolumeSpec& spec = record->volume().spec();
-    record = reads_parent(spec) ? catalog.find_volume(spec.parent().volume_id()) : nullptr;
   }
   return servers;
 }
@@ -39,50 +41,68 @@ std::vector<NodeId> list_involved_servers(const Catalog& catalog, VolumeId id) {
 
 Flattener::Flattener(EventLoop& loop, Transport& transport, Catalog& catalog,
                      ChainController& chains, SnapshotCatalog& snapshots)
-    : transport_(transport),
+    : loop_(loop),
+      transport_(transport),
       catalog_(catalog),
       chains_(chains),
       snapshots_(snapshots),
+      fill_ledger_(chains.get_table()),
       next_request_id_(catalog.term << 32U),
       task_(loop, kTickInterval, [this] { advance_volumes(); }) {}
 
 void Flattener::advance_volumes() {
+  release_expired_reservations();
+  fill_ledger_.remove_reported_steps();
   const auto& flattening = catalog_.get_snapshots().get_flattening_volumes();
-  for (auto entry = volumes_.begin(); entry != volumes_.end();) {
-    if (flattening.contains(entry->first) || catalog_.get_time() < entry->second.next_time) {
-      ++entry;
-    } else {
-      release_bandwidth(entry->second);
-      entry = volumes_.erase(entry);
-    }
+  if (flattening.empty()) {
+    volumes_.clear();
   }
   if (catalog_.get_phase() != LeaderPhase::kActive || chains_.get_table().queue.is_backlogged()) {
     return;
   }
-  // One that has failed does not count, so that it keeps no other from starting.
-  std::size_t active_count = 0;
-  for (auto entry = flattening.begin(); entry != flattening.end() && active_count < kMaxActiveCount;
-       ++entry) {
-    Progress& progress = volumes_[entry->first];
-    advance_volume(entry->first, progress);
-    active_count += progress.retry_time == kDistantPast ? 1 : 0;
+  for (auto count = std::min(flattening.size(), kMaxVisitCount); count > 0; --count) {
+    auto entry = flattening.upper_bound(last_visited_id_);
+    if (entry == flattening.end()) {
+      entry = flattening.begin();
+      std::erase_if(volumes_, [&](const auto& other) { return !flattening.contains(other.first); });
+    }
+    last_visited_id_ = entry->first;
+    advance_volume(entry->first, volumes_[entry->first]);
   }
+}
+
+void Flattener::release_expired_reservations() {
+  std::erase_if(reservations_, [this](const auto& entry) {
+    const bool is_expired = entry.second.expiry_time <= catalog_.get_time();
+    if (is_expired) {
+      chains_.release_idle_bandwidth(entry.second.bandwidth);
+    }
+    return is_expired;
+  });
 }
 
 void Flattener::advance_volume(VolumeId id, Progress& progress) {
   const TimePoint now = catalog_.get_time();
-  if (now < progress.next_time || (progress.job != nullptr && !progress.job->result)) {
+  if (progress.job != nullptr && progress.job->result) {
+    catalog_.set_flattening_wait(id, "");
+    progress.job = nullptr;
+    progress.next_time = now;
+  }
+  if (now < progress.next_time) {
     return;
   }
-  progress.job = nullptr;
-  release_bandwidth(progress);
-  progress.timeout_count += std::exchange(progress.is_unanswered, false) ? 1 : 0;
-  if (now < progress.retry_time) {
-    return;
-  }
-  if (!progress.history ||
-      progress.offset >= catalog_.get_volume(id).volume().spec().parent().size_bytes()) {
+  if (progress.job != nullptr) {
+    catalog_.set_flattening_wait(id, "the clone's chain does not answer");
+  } else if (std::exchange(progress.is_unanswered, false)) {
+    count_probe("config.flatten_step_expired");
+    ++progress.timeout_count;
+    progress.has_succeeded = false;
+    progress.next_time = now + progress.retry_backoff.take_delay(loop_.get_random());
+    catalog_.set_flattening_wait(id, std::string(kFlattenStepTimeoutText));
+  } else if (!progress.history ||
+             progress.offset >= catalog_.get_volume(id).volume().spec().parent().size_bytes()) {
     progress.job = snapshots_.start_job(id, std::bind_front(&Flattener::plan_detachment, this));
+    progress.next_time = now + kStepTimeout;
   } else if (std::string wait = send_step(id, progress); !wait.empty()) {
     progress.next_time = now + kWaitInterval;
     catalog_.set_flattening_wait(id, std::move(wait));
@@ -115,7 +135,6 @@ TableJobs::Plan Flattener::plan_detachment(const proto::SnapshotReport& report) 
 std::string Flattener::send_step(VolumeId id, Progress& progress) {
   const ChainTable& table = chains_.get_table();
   if (const Status status = check_member_space(table, id); !status) {
-    progress.retry_time = catalog_.get_time() + kErrorRetryDelay;
     return status.error().message;
   }
   std::vector<NodeId> gateways = table.gateways.list_subscribed_shards(id);
@@ -124,25 +143,44 @@ std::string Flattener::send_step(VolumeId id, Progress& progress) {
   if (gateways.empty()) {
     return "no gateway runs that could copy its blocks";
   }
-  progress.bandwidth = chains_.reserve_idle_bandwidth(list_involved_servers(catalog_, id));
-  if (!progress.bandwidth) {
-    return "recovery is paused, or has no bandwidth to spare";
-  }
+  const TimePoint now = catalog_.get_time();
   proto::FlattenStep step;
-  progress.request_id = next_request_id_++;
-  step.set_request_id(progress.request_id);
+  step.set_request_id(next_request_id_++);
   step.set_volume_id(id);
   step.set_offset(progress.offset);
-  step.set_max_bytes(progress.bandwidth->burst_bytes);
+  if (progress.has_succeeded) {
+    const proto::Volume& volume = catalog_.get_volume(id).volume();
+    const std::uint64_t available_bytes = fill_ledger_.get_available_bytes(volume);
+    if (available_bytes == 0) {
+      return "a server of the clone has no space above its reserve";
+    }
+    const auto bandwidth = chains_.reserve_idle_bandwidth(list_involved_servers(catalog_, id));
+    if (!bandwidth) {
+      return "recovery is paused, or has no bandwidth to spare";
+    }
+    step.set_max_bytes(std::min(bandwidth->burst_bytes, available_bytes));
+    reservations_[step.request_id()] = {*bandwidth, now, now + kStepTimeout};
+    fill_ledger_.add_step(step.request_id(), volume, step.max_bytes(), now + kFlattenStepLifetime);
+  }
   send_protobuf(transport_, gateways[progress.timeout_count % gateways.size()], Lane::kBulk,
                 MessageType::kFlattenStep, step);
-  progress.send_time = catalog_.get_time();
-  progress.next_time = progress.send_time + kStepTimeout;
+  progress.next_time = now + kStepTimeout;
   progress.is_unanswered = true;
   return "";
 }
 
 void Flattener::handle_reply(const proto::FlattenStep& reply) {
+  const TimePoint now = catalog_.get_time();
+  fill_ledger_.finish_step(reply.request_id(), reply.copied_bytes());
+  // The bandwidth stays reserved for as long as the copied bytes take at its rate.
+  TimePoint next_time = now;
+  if (const auto reserved = reservations_.find(reply.request_id());
+      reserved != reservations_.end()) {
+    Reservation& reservation = reserved->second;
+    next_time = reservation.expiry_time =
+        reservation.start_time + from_seconds(static_cast<double>(reply.copied_bytes()) /
+                                              static_cast<double>(reservation.bandwidth.rate));
+  }
   const auto entry = volumes_.find(reply.volume_id());
   if (entry == volumes_.end() || reply.request_id() < entry->second.first_request_id ||
       !entry->second.history) {
@@ -150,24 +188,18 @@ void Flattener::handle_reply(const proto::FlattenStep& reply) {
   }
   Progress& progress = entry->second;
   progress.first_request_id = next_request_id_;
-  catalog_.set_flattening_wait(entry->first, reply.error());
-  if (reply.error().empty()) {
+  progress.is_unanswered = false;
+  progress.has_succeeded = reply.error().empty();
+  progress.next_time = progress.has_succeeded ? next_time : now + kErrorRetryDelay;
+  if (progress.has_succeeded) {
     progress.offset = reply.offset();
   }
-  // The bandwidth stays reserved for as long as the copied bytes take at its rate.
-  if (progress.bandwidth && reply.request_id() == progress.request_id) {
-    progress.is_unanswered = false;
-    progress.next_time =
-        progress.send_time + from_seconds(static_cast<double>(reply.copied_bytes()) /
-                                          static_cast<double>(progress.bandwidth->rate));
+  // A step that may copy nothing does not show that the cause of an earlier failure is gone.
+  if (!progress.has_succeeded || reply.max_bytes() != 0) {
+    catalog_.set_flattening_wait(entry->first, reply.error());
   }
-  progress.retry_time =
-      reply.error().empty() ? kDistantPast : catalog_.get_time() + kErrorRetryDelay;
-}
-
-void Flattener::release_bandwidth(Progress& progress) {
-  if (const std::optional<IdleBandwidth> bandwidth = std::exchange(progress.bandwidth, {})) {
-    chains_.release_idle_bandwidth(*bandwidth);
+  if (progress.has_succeeded && reply.max_bytes() != 0) {
+    progress.retry_backoff.reset();
   }
 }
 

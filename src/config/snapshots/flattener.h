@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/backoff.h"
+#include "config/snapshots/fill_ledger.h"
 #include "config/snapshots/snapshot_catalog.h"
 #include "wire/gateway.pb.h"
 
@@ -10,6 +12,9 @@ namespace catena::config {
 // Has gateways copy what the flattening clones inherit, one proto::FlattenStep at a time, and then
 // detaches each from its parent. A step takes bandwidth that no repair needs. A new leader starts
 // at offset 0, and the steps skip what is already copied.
+//
+// Only a clone whose last step has succeeded gets bandwidth and space. Any other gets a step that
+// may copy nothing, so a stalled one keeps nothing from the others.
 class Flattener {
  public:
   Flattener(EventLoop& loop, Transport& transport, Catalog& catalog, ChainController& chains,
@@ -25,27 +30,34 @@ class Flattener {
     std::shared_ptr<const TableJobs::Job> job;
     std::uint64_t first_request_id = 0;  // Of the steps that start at `offset`.
     std::uint32_t timeout_count = 0;     // Selects the gateway.
+    Backoff retry_backoff{100ms, 5s};
 
-    std::optional<IdleBandwidth> bandwidth;  // Of the last step, until `next_time`.
-    std::uint64_t request_id = 0;
-    TimePoint send_time;
-    TimePoint next_time = kDistantPast;
+    bool has_succeeded = false;  // The last step.
     bool is_unanswered = false;
-    TimePoint retry_time = kDistantPast;  // After a failure.
+    TimePoint next_time = kDistantPast;
+  };
+  struct Reservation {
+    IdleBandwidth bandwidth;
+    TimePoint start_time;
+    TimePoint expiry_time;
   };
 
   void advance_volumes();
+  void release_expired_reservations();
   void advance_volume(VolumeId id, Progress& progress);
   TableJobs::Plan plan_detachment(const proto::SnapshotReport& report);
   // Returns what the step waits for, or an empty string once it is sent.
   std::string send_step(VolumeId id, Progress& progress);
-  void release_bandwidth(Progress& progress);
 
+  EventLoop& loop_;
   Transport& transport_;
   Catalog& catalog_;
   ChainController& chains_;
   SnapshotCatalog& snapshots_;
   std::map<VolumeId, Progress> volumes_;
+  VolumeId last_visited_id_ = 0;
+  std::map<std::uint64_t, Reservation> reservations_;  // By request id.
+  FillLedger fill_ledger_;
   std::uint64_t next_request_id_;
   PeriodicTask task_;
 };

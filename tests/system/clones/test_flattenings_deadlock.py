@@ -1,14 +1,4 @@
-"""More than 64 flattenings can stop each other for good, and keep the recovery budget.
-
-Promise: a flattening finishes with the bandwidth that repairs leave.
-
-What goes wrong: 70 clones are flattened from the newest to the oldest. All progress ends on an
-idle cluster, and `status` blames a lack of bandwidth, until the config leader changes.
-
-Cause: Flattener::advance_volumes (src/config/snapshots/flattener.cc) visits only the 64 lowest
-ids, and only a visit releases a reservation. The first clones hold the reservations, and leave
-that window when lower ids start, which then wait for bandwidth.
-"""
+"""70 flattenings make progress in whichever order they are started."""
 import os
 import time
 
@@ -25,7 +15,6 @@ def get_used_bytes(cluster):
     return sum(volume["used_bytes"] for volume in cluster.run_json("volume", "list"))
 
 
-@pytest.mark.open_bug("newest_first")
 @pytest.mark.parametrize("is_descending", [True, False], ids=["newest_first", "control"])
 def test_flattenings_progress(start_cluster, is_descending):
     cluster = start_cluster(capacity="1G", settings=["recovery.server_bandwidth=2M"])

@@ -1,14 +1,4 @@
-"""Clones of an unreachable image must not keep a healthy clone from being flattened.
-
-Promises: flattening waits only in a pause, behind a repair or under 8% free, and `status` then
-lists it, volumes that a fault does not touch.
-
-`Flattener::advance_volumes` works on the 64 lowest ids, and skips only those whose step has failed.
-A step that waits for a stalled parent is never answered, so it keeps its place. With 64 such
-clones, no other clone of the zone is flattened until that parent returns, and neither `status` nor
-`volume explain` mentions it. Each such step also reserves a quarter of the bandwidth of its servers
-again as soon as it has timed out, so four suffice to block the clones that share those servers.
-"""
+"""Clones of an unreachable image do not keep a healthy clone from being flattened."""
 import time
 
 import pytest
@@ -25,7 +15,6 @@ def create_image(cluster, name):
     cluster.run_command("snapshot", "create", f"{name}@base")
 
 
-@pytest.mark.open_bug("other_servers", "same_servers")
 @pytest.mark.parametrize("stalled_clone_count, healthy_servers", [
     pytest.param(63, SERVERS[6:], id="control_other_servers"),
     pytest.param(64, SERVERS[6:], id="other_servers"),

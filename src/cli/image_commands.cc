@@ -327,38 +327,41 @@ Status write_volume_image(const VolumeSource& source, const std::filesystem::pat
              : write_image(first_path, first_format, path, format, source.size_bytes, options);
 }
 
-Result<std::uint64_t> get_written_bytes(AdminClient& client, const admin::VolumeInfo& volume) {
+Result<std::string> get_content_version(AdminClient& client, const admin::VolumeInfo& volume) {
   admin::Request request;
   request.mutable_get_write_position()->set_name(volume.name());
   CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
   if (response.write_position().volume_id() != volume.id()) {
     return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", volume.id());
   }
-  return response.write_position().written_bytes();
+  // A config leader of version 0.3.0 sends only the bytes.
+  const admin::WritePosition& position = response.write_position();
+  return position.content_version().empty() ? std::to_string(position.written_bytes())
+                                            : position.content_version();
 }
 
-// The comparison misses a change that is undone in between, which takes a write of data.
+// The comparison misses a change that is undone in between.
 Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volume,
                               const VolumeSource& source, const std::filesystem::path& path,
                               const ImageOptions& options) {
   const std::string format = get_image_format(options.file, options.format);
   const bool is_check_optional = options.is_forced && !may_have_writer(volume);
-  const Result<std::uint64_t> first_bytes = get_written_bytes(client, volume);
-  if (!first_bytes && !is_check_optional) {
-    return make_error(first_bytes.error().code,
+  const Result<std::string> first_version = get_content_version(client, volume);
+  if (!first_version && !is_check_optional) {
+    return make_error(first_version.error().code,
                       "cannot check for writes during the export, which --force waives for a "
                       "detached volume: {}",
-                      first_bytes.error().message);
+                      first_version.error().message);
   }
   CATENA_RETURN_IF_ERROR(write_volume_image(source, path, format, options));
-  if (!first_bytes) {
+  if (!first_version) {
     return {};
   }
-  const Result<std::uint64_t> last_bytes = get_written_bytes(client, volume);
-  if (!last_bytes) {
-    return is_check_optional ? Status() : std::unexpected(last_bytes.error());
+  const Result<std::string> last_version = get_content_version(client, volume);
+  if (!last_version) {
+    return is_check_optional ? Status() : std::unexpected(last_version.error());
   }
-  if (*last_bytes != *first_bytes) {
+  if (*last_version != *first_version) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' was written during the export",
                       volume.name());
   }

@@ -31,6 +31,8 @@ class SnapshotIndex {
   [[nodiscard]] bool has_clones(VolumeId id, std::uint64_t snapshot_id) const;
   [[nodiscard]] std::uint64_t count_clones(VolumeId id, std::uint64_t snapshot_id) const;
   [[nodiscard]] std::uint64_t count_cloned_snapshots(VolumeId id) const;
+  // The ids of the parent, of its snapshot and of the clone.
+  [[nodiscard]] const auto& get_clones() const { return clones_; }
   // Each has what it waits for, or an empty string.
   [[nodiscard]] const auto& get_flattening_volumes() const { return flattening_volumes_; }
 

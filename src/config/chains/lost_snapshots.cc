@@ -28,16 +28,6 @@ LogIndex get_last_common_index(const proto::Volume& volume,
                              : std::min<LogIndex>(log.last_index, rollback->last_index());
 }
 
-bool is_parent_lost(const MetadataState& metadata, const proto::VolumeSpec& spec) {
-  const proto::VolumeParent& parent = spec.parent();
-  const proto::VolumeRecord* record =
-      reads_parent(spec) ? metadata.find_volume(parent.volume_id()) : nullptr;
-  return record != nullptr &&
-         (is_snapshot_lost(record->volume(), parent.snapshot_id(), parent.snapshot_index()) ||
-          is_snapshot_lost(record->lost_snapshots().bounds(), parent.snapshot_id(),
-                           parent.snapshot_index()));
-}
-
 }  // namespace
 
 void record_snapshots(Catalog& catalog, VolumeId id, const proto::SnapshotTable& table) {
@@ -93,6 +83,24 @@ std::string describe_lost_snapshots(const proto::LostSnapshots& lost) {
   return lost.count() == 1 ? fmt::format("snapshot {}", quote_text(lost.newest_name()))
                            : fmt::format("snapshot {} and the {} before it",
                                          quote_text(lost.newest_name()), lost.count() - 1);
+}
+
+bool is_parent_lost(const MetadataState& metadata, const proto::VolumeSpec& spec) {
+  const proto::VolumeParent& parent = spec.parent();
+  if (!reads_parent(spec)) {
+    return false;
+  }
+  const proto::VolumeRecord* record = metadata.find_volume(parent.volume_id());
+  if (record == nullptr) {  // A server that the last rebuild has missed may still have it.
+    return std::ranges::none_of(metadata.get_servers(), [](const auto& entry) {
+      return entry.second.mode() != proto::ServerRecord::REMOVED &&
+             (entry.second.is_missed_by_rebuild() || entry.second.missed_volume_id() != 0);
+    });
+  }
+  return record->volume().is_deleted() ||
+         is_snapshot_lost(record->volume(), parent.snapshot_id(), parent.snapshot_index()) ||
+         is_snapshot_lost(record->lost_snapshots().bounds(), parent.snapshot_id(),
+                          parent.snapshot_index());
 }
 
 std::vector<std::string> list_snapshot_losses(const MetadataState& metadata, VolumeId id) {

@@ -29,5 +29,7 @@ std::string describe_lost_snapshots(const proto::LostSnapshots& lost);
 // Returns a sentence about the volume's lost snapshots, and one about its lost parent, if it has
 // any.
 std::vector<std::string> list_snapshot_losses(const MetadataState& metadata, VolumeId id);
+// Returns whether the clone `spec` reads a snapshot that is gone or lacks writes.
+bool is_parent_lost(const MetadataState& metadata, const proto::VolumeSpec& spec);
 
 }  // namespace catena::config

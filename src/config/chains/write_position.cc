@@ -19,10 +19,12 @@ class WritePositionQuery {
     if (!statuses_) {
       request_statuses(*volume);
     }
-    if (const std::optional<std::uint64_t> written_bytes = find_written_bytes(*volume)) {
+    if (const proto::ReplicaStatus* status = find_latest_status(*volume)) {
       admin::Response response;
-      response.mutable_write_position()->set_volume_id(volume->id);
-      response.mutable_write_position()->set_written_bytes(*written_bytes);
+      admin::WritePosition& position = *response.mutable_write_position();
+      position.set_volume_id(volume->id);
+      position.set_written_bytes(status->written_bytes());
+      position.set_content_version(format_content_version(volume->record.volume(), *status));
       return response;
     }
     if (chains_.get_time() - start_time_ < kQueryTimeout) {
@@ -50,8 +52,8 @@ class WritePositionQuery {
 
   // The tail commits first, so a member with uncommitted records may not have counted writes that
   // have been read already. That takes the answers of all members.
-  [[nodiscard]] std::optional<std::uint64_t> find_written_bytes(const VolumeState& volume) const {
-    std::optional<std::uint64_t> written_bytes;
+  [[nodiscard]] const proto::ReplicaStatus* find_latest_status(const VolumeState& volume) const {
+    const proto::ReplicaStatus* latest = nullptr;
     bool have_all_answered = true;
     for (const proto::Member& member : volume.record.volume().members()) {
       const auto status = statuses_->find(NodeId{member.server()});
@@ -62,12 +64,25 @@ class WritePositionQuery {
           status->second.active_epoch() != volume.record.volume().epoch()) {
         have_all_answered = false;
       } else if (status->second.commit_index() == status->second.last_index()) {
-        return status->second.written_bytes();
-      } else {
-        written_bytes = std::max(written_bytes.value_or(0), status->second.written_bytes());
+        return &status->second;
+      } else if (latest == nullptr || latest->commit_index() < status->second.commit_index()) {
+        latest = &status->second;
       }
     }
-    return have_all_answered ? written_bytes : std::nullopt;
+    return have_all_answered ? latest : nullptr;
+  }
+
+  // A rollback lets log indexes repeat.
+  [[nodiscard]] std::string format_content_version(const proto::Volume& volume,
+                                                   const proto::ReplicaStatus& status) const {
+    // Only a clone has fills, and it never has sessions that write.
+    if (!chains_.catalog.is_format_4_enabled() ||
+        (status.last_write_index() == 0 && !volume.spec().has_parent())) {
+      return std::to_string(status.written_bytes());
+    }
+    return fmt::format("{}-{}",
+                       volume.rollbacks().empty() ? 0 : volume.rollbacks().rbegin()->epoch(),
+                       status.last_write_index());
   }
 
   ChainTable& chains_;

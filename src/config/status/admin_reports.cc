@@ -12,6 +12,7 @@
 #include "config/chains/lost_snapshots.h"
 #include "config/chains/rollback_policy.h"
 #include "config/common/volume_labels.h"
+#include "config/status/clone_health.h"
 #include "config/status/damage_report.h"
 #include "config/status/export_report.h"
 #include "config/status/guest_problems.h"
@@ -25,23 +26,6 @@ namespace {
 
 constexpr std::uint64_t kMaxPageSize = 2000;
 constexpr std::size_t kMaxScannedPerPage = 20'000;
-
-std::string_view get_health(const ZoneView& zone, const VolumeState& volume) {
-  if (volume.record.volume().epoch() == 0) {
-    return "creating";
-  }
-  if (is_incomplete_name(volume.record.volume().spec().name())) {
-    return "incomplete";
-  }
-  if (zone.scheduler.is_healthy(volume.id)) {
-    return "healthy";
-  }
-  if (awaits_member_report(zone, volume)) {
-    return kUnknownState;
-  }
-  return count_copies(zone, volume) == 0 || zone.chains.blockers.contains(volume.id) ? "unavailable"
-                                                                                     : "degraded";
-}
 
 std::string_view get_server_state(const ServerState& server) {
   if (server.heartbeat.is_disk_failed()) {
@@ -219,7 +203,7 @@ admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto
   info.set_bandwidth_limit(spec.bandwidth_limit());
   info.set_burst_seconds(spec.burst_seconds());
   if (reads_parent(spec)) {
-    info.set_parent(spec.parent().name());
+    info.set_parent(format_parent_name(replica.committed, nullptr, spec));
     info.set_flattening(spec.parent().is_flattening());
   }
   std::vector<std::string> losses = list_snapshot_losses(replica.committed, spec.id());
@@ -256,7 +240,11 @@ admin::VolumeInfo describe_live_volume(const ZoneView& zone, const proto::Volume
   if (volume.owner_gateway != NodeId::kNone) {
     *info.mutable_owner() = describe_owner(zone.chains, volume);
   }
-  info.set_health(std::string(get_health(zone, volume)));
+  if (reads_parent(spec)) {
+    info.set_parent(format_parent_name(zone.committed, &zone.catalog.get_snapshots(), spec));
+  }
+  const VolumeState* ancestor = find_limiting_ancestor(zone, volume);
+  info.set_health(std::string(get_chain_health(zone, ancestor != nullptr ? *ancestor : volume)));
   info.set_copy_count(count_copies(zone, volume));
   const proto::SnapshotSummary& snapshots = zone.catalog.get_snapshots().get_summary(volume.id);
   info.set_snapshot_count(snapshots.snapshot_count());
@@ -297,6 +285,28 @@ admin::VolumeInfo report_volume(const ZoneView& zone, VolumeId id) {
   return volume != nullptr
              ? describe_live_volume(zone, zone.committed.find_volume(id)->volume().spec(), *volume)
              : describe_committed_volume(zone, id);
+}
+
+void explain_limiting_ancestor(const ZoneView& zone, const VolumeState& volume,
+                               admin::VolumeExplanation& explanation) {
+  const VolumeState* ancestor = find_limiting_ancestor(zone, volume);
+  if (ancestor == nullptr) {
+    return;
+  }
+  admin::VolumeExplanation inherited;
+  explain_volume_state(zone, *ancestor, inherited);
+  explanation.set_reason(
+      fmt::format("it inherits blocks from volume {}, which is {}: {}. Of its own chain: {}",
+                  ancestor->record.volume().spec().name(), get_chain_health(zone, *ancestor),
+                  inherited.reason(), explanation.reason()));
+  explanation.set_action(inherited.action());
+  explanation.set_command(inherited.command());
+  explanation.set_warning(inherited.warning());
+  for (admin::Problem& cause : *explanation.mutable_causes()) {
+    if (cause.kind() == "guest_stall" && get_chain_health(zone, *ancestor) == "unavailable") {
+      cause.clear_action();  // It would blame the gateway.
+    }
+  }
 }
 
 }  // namespace
@@ -393,6 +403,7 @@ AdminResult explain_volume(const ZoneView& zone, const admin::VolumeName& reques
   *explanation.mutable_volume() = report_volume(zone, id);
   if (const VolumeState* volume = find_live_volume(zone, id)) {
     explain_volume_state(zone, *volume, explanation);
+    explain_limiting_ancestor(zone, *volume, explanation);
   } else {
     explanation.set_reason("the volume's deletion is being committed");
   }
@@ -442,7 +453,8 @@ admin::Response list_volumes(const ZoneView& zone, const admin::ListVolumesReque
       zone.committed, request,
       [&](VolumeId id) {
         return !request.unhealthy_only() || !zone.scheduler.is_healthy(id) ||
-               !find_io_problem(zone, zone.get_volume(id)).empty();
+               !find_io_problem(zone, zone.get_volume(id)).empty() ||
+               find_limiting_ancestor(zone, zone.get_volume(id)) != nullptr;
       },
       [&](VolumeId id) { return report_volume(zone, id); });
 }
@@ -471,6 +483,7 @@ admin::Response get_status(const ZoneView& zone, const admin::StatusRequest& req
   add_versions(zone, status);
   mark_unknown_health(zone, status);
   add_problems(zone, status);
+  add_ancestor_health(zone, status);
   *status.mutable_guests() = zone.guests.zone.describe();
   const std::deque<admin::ActivitySample>& history = zone.guests.history;
   const auto sample_count = static_cast<std::ptrdiff_t>(

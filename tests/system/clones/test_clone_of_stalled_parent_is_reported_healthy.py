@@ -1,14 +1,4 @@
-"""A volume that cannot serve I/O is reported even if it is idle, and `volume explain` names the
-missing servers and the command.
-
-After a power loss, one of an image's servers is missing. No clone of the image can read an
-inherited block, so none of their machines boots. A clone whose own servers are up is `healthy` in
-`volume list`, is absent from `volume list --unhealthy`, and `volume explain` says that it "has
-three full copies". With a waiting read it advises to check the gateway. `status` counts one
-unavailable volume, the image, for any number of clones.
-
-Cause: the health of a volume and `volume explain` (src/config/status/) consider only its own chain.
-"""
+"""A clone has the health of its ancestors, and `volume explain` names their missing server."""
 import time
 
 import nbd
@@ -21,7 +11,6 @@ SERVERS = [f"storage-{number}" for number in range(1, 7)]
 READ_TIMEOUT = 6
 
 
-@pytest.mark.open_bug("parent")
 @pytest.mark.parametrize("missing_role", ["clone", "parent"], ids=["control_own_server", "parent"])
 def test_explain_names_the_server_that_a_clone_waits_for(start_cluster, missing_role):
     cluster = start_cluster(server_count=6, settings=["recovery.rebalance=false"])
@@ -41,6 +30,10 @@ def test_explain_names_the_server_that_a_clone_waits_for(start_cluster, missing_
                    status["servers"]["unreachable"] == 1, "a volume waits")
     time.sleep(2)
     idle_explanation = cluster.explain_volume("vm")
+    unhealthy = {volume["name"]: volume["health"]
+                 for volume in cluster.run_json("volume", "list", "--unhealthy")}
+    assert unhealthy["vm"] == "unavailable"
+    assert cluster.get_status()["volumes"]["unavailable"] == len(unhealthy)
 
     if missing_role == "parent":
         client = cluster.connect_client("vm")

@@ -1,13 +1,4 @@
-"""`volume show` and the API name the snapshot that a clone reads (docs/snapshots.md, Flattening).
-
-An operator updates an image: the old one is renamed or deleted, or only its snapshot is deleted,
-and the new content gets the name `image@base`. Every clone of the old content still shows
-`Parent: image@base`, which now is an unrelated snapshot with other data. No field has the parent's
-id, so the operator cannot tell which machines run on the old image, or which clones keep it.
-
-Cause: src/config/status/admin_reports.cc:221 reports the name that was stored in the clone's spec
-at its creation, instead of resolving the parent's volume id and snapshot id.
-"""
+"""A clone's `parent` never names a later snapshot of the same name."""
 import pytest
 
 
@@ -20,7 +11,6 @@ def create_image(cluster, character, is_new_volume=True):
     cluster.run_command("snapshot", "create", "image@base")
 
 
-@pytest.mark.open_bug("delete_snapshot", "delete_volume", "rename")
 @pytest.mark.parametrize("change", ["control", "rename", "delete_volume", "delete_snapshot"])
 def test_clones_of_different_snapshots_have_different_parents(cluster, change):
     create_image(cluster, "A")

@@ -117,7 +117,8 @@ def test_clones_outlive_their_source_and_can_be_flattened(cluster: Cluster) -> N
 
     cluster.run("volume", "delete", "vm1", "--force")
     cluster.run("volume", "delete", "vm2")
-    assert cluster.run_json("volume", "show", "vm0")["parent"] == "image@base"
+    [hidden] = cluster.run_json("volume", "list", "--search", "+deleted")
+    assert cluster.run_json("volume", "show", "vm0")["parent"].startswith(f"{hidden['name']}@base")
     cluster.run("volume", "flatten", "vm0")
     wait_until(lambda: cluster.get_status()["volumes"]["total"] == 1, "the source is removed")
     assert read_all(cluster, "vm0") == expected

@@ -1,0 +1,15 @@
+# `written_bytes` was taken for a version of the content
+
+**Found by** independent testers of the leads and of OpenStack (models).
+
+**How it showed.** `volume export` of an unused clone failed during its flattening with "was written during the export". Cinder's clone of a
+volume had data that had been trimmed or zeroed in the source, because the driver reused the snapshot from before.
+
+**Cause.** Both compared `written_bytes`, which bounds what a replica has missed. It counts a flattening's fills, and neither trims nor reverts.
+
+**Fix.** The position has a `content_version`: the log index of the last write, trim, revert or attachment, which the owner table already had, and the epoch of the last
+rollback, which lets indexes repeat. Leaving fills out of `written_bytes` would have made recovery's estimates wrong. The commit index changes with each snapshot and each reader.
+
+**Cost.** Until the zone has format 4, the version is `written_bytes`, because a member of 0.3.0 does not report the index.
+
+**Tests.** `ContentVersionFollowsTrimsAndRevertsButNoFlattening`, and `test_cinder_clone_has_zeroed_data.py`.

@@ -333,7 +333,8 @@ void Reader::answer(Client& client, const Read& read) {
   context_.metrics.read_bytes += read.payload.data.size();
   send_read_reply(context_.transport, read.gateway, read.request, read.status, read.block_count,
                   read.payload,
-                  read.view && read.status == ReplyStatus::kOk ? &read.view_reply : nullptr);
+                  read.view && read.status == ReplyStatus::kOk ? &read.view_reply : nullptr,
+                  log_.get_commit_index());
 }
 
 }  // namespace catena

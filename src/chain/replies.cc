@@ -105,13 +105,15 @@ void send_owner_query(Transport& transport, const proto::OwnerQuery& query) {
 
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count, const BlockData& payload,
-                     const ViewReply* view_reply) {
+                     const ViewReply* view_reply, LogIndex commit_index) {
+  const bool has_commit_index = status == ReplyStatus::kOk && request.kind == ReadKind::kData;
   const ReadReply reply{.volume = request.volume,
                         .epoch = request.epoch,
                         .request_id = request.request_id,
-                        .block_count = block_count,
+                        .block_count = has_commit_index ? std::uint64_t{commit_index} : block_count,
                         .status = status,
-                        .retry_after_ms = get_retry_after_ms(status)};
+                        .retry_after_ms = get_retry_after_ms(status),
+                        .has_commit_index = static_cast<std::uint8_t>(has_commit_index)};
   struct Header {
     ReadReply reply;
     ViewReply view_reply;

@@ -30,10 +30,12 @@ void acknowledge_record(Transport& transport, VolumeId volume, Epoch epoch, cons
 // Sends `query` to each connected shard of its gateway.
 void send_owner_query(Transport& transport, const proto::OwnerQuery& query);
 
-// `block_count` is the number of blocks that `payload` describes.
+// `block_count` is the number of blocks that `payload` describes. A reply with data carries
+// `commit_index` instead.
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count = 0,
-                     const BlockData& payload = {}, const ViewReply* view_reply = nullptr);
+                     const BlockData& payload = {}, const ViewReply* view_reply = nullptr,
+                     LogIndex commit_index = {});
 
 // Returns the status for an error of BlockRepairer.
 inline ReplyStatus get_failed_read_status(const Error& error) {

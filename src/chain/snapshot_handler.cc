@@ -32,6 +32,8 @@ proto::SnapshotSummary summarize_snapshots(const Store& store, const ReplicaLog&
     const std::uint64_t byte_count = layer.used_blocks * kBlockSize;
     if (layer.view_index != kLiveView) {
       summary.set_snapshot_bytes(summary.snapshot_bytes() + byte_count);
+    } else {
+      summary.set_live_bytes(summary.live_bytes() + byte_count);
     }
     if (&layer != &layers.front()) {
       summary.set_later_bytes(summary.later_bytes() + byte_count);

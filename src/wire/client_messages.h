@@ -148,10 +148,11 @@ struct ReadReply {
   VolumeId volume = 0;
   Epoch epoch = 0;  // The epoch of the request.
   std::uint64_t request_id = 0;
-  std::uint64_t block_count = 0;
+  std::uint64_t block_count = 0;  // With has_commit_index, the replica's commit index instead.
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
-  std::uint16_t reserved = 0;
+  std::uint8_t reserved = 0;
+  std::uint8_t has_commit_index = 0;  // Only for kData, whose block count is that of the request.
 };
 static_assert(sizeof(ReadReply) == 40);
 

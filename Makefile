@@ -20,8 +20,9 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
 # Such a test runs a cluster of about ten processes, and most of the isolated ones only wait.
 HOST_TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 ISOLATED_TEST_JOBS ?= $(JOBS)
-PREVIOUS_RELEASE := build/releases/0.2.1/catena
-PREVIOUS_RELEASE_COMMIT := c874eb1c979a484572fad4b48fc32ff532a2b5a2
+PREVIOUS_RELEASES := build/releases/0.2.1/catena build/releases/0.3.0/catena
+RELEASE_COMMIT_0.2.1 := c874eb1c979a484572fad4b48fc32ff532a2b5a2
+RELEASE_COMMIT_0.3.0 := 722d3f775f425566b5f65123fc594487bccf4061
 PYTEST := /usr/bin/python3 -m pytest
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,unshare --map-root-user)
 # The targets after it run at the same time. Each one's output appears when it ends.
@@ -79,11 +80,11 @@ smoke-test: build test-packages
 	$(PYTEST) --quiet --numprocesses 3 -m smoke
 
 # For the upgrade tests. Needs the git history.
-previous-release: $(PREVIOUS_RELEASE)
+previous-release: $(PREVIOUS_RELEASES)
 
-$(PREVIOUS_RELEASE): | configure
+build/releases/%/catena: | configure
 	mkdir -p $(@D)/source
-	git archive $(PREVIOUS_RELEASE_COMMIT) | tar --extract --directory $(@D)/source
+	git archive $(RELEASE_COMMIT_$*) | tar --extract --directory $(@D)/source
 	cmake -S $(@D)/source -B $(@D) -G Ninja -DCATENA_BUILD_TESTS=OFF
 	cmake --build $(@D) --parallel $(JOBS) --target catena
 

@@ -54,7 +54,7 @@ def get_limits(volume_type_id: str | None, size_gib: int) -> dict[str, int]:
 class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
     """Attaches volumes over NVMe/TCP, through a gateway on each host."""
 
-    VERSION = "0.3.0"
+    VERSION = "0.4.0"
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)

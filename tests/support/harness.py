@@ -12,8 +12,10 @@ import nbd
 import cluster as local_cluster
 
 CATENA_BINARY = local_cluster.CATENA
-# `make previous-release` builds it.
-CATENA_PREVIOUS_BINARY = local_cluster.REPOSITORY / "build/releases/0.2.1/catena"
+# `make previous-release` builds these.
+CATENA_0_2_1_BINARY = local_cluster.REPOSITORY / "build/releases/0.2.1/catena"
+CATENA_0_3_0_BINARY = local_cluster.REPOSITORY / "build/releases/0.3.0/catena"
+CURRENT_FORMAT = 4
 BLOCK_SIZE = 4096
 COMMAND_TIMEOUT = 120
 IO_TIMEOUT = 30

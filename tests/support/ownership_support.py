@@ -173,7 +173,7 @@ def upgrade_nodes(cluster):
 
 
 def wait_for_format_3(cluster):
-    wait_until(lambda: cluster.get_status()["config"]["format"] == 3, "the zone has format 3")
+    wait_until(lambda: cluster.get_status()["config"]["format"] >= 3, "the zone has format 3")
 
 
 def wait_for_connection_count(cluster, count, gateway="gateway-1"):

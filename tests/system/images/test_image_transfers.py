@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY, require_condition, wait_until
+from harness import CATENA_BINARY, CATENA_0_2_1_BINARY, require_condition, wait_until
 
 
 def make_vhd_footer(size, creator):
@@ -89,7 +89,7 @@ exec {shutil.which("qemu-img")} "$@"
 
 
 @pytest.mark.loop_device
-@pytest.mark.parametrize("gateway_binary", [CATENA_PREVIOUS_BINARY, CATENA_BINARY],
+@pytest.mark.parametrize("gateway_binary", [CATENA_0_2_1_BINARY, CATENA_BINARY],
                          ids=["previous_release", "control_current"])
 def test_service_user_exports_before_gateway_is_restarted(start_cluster, gateway_binary):
     """`daemon` stands for the user catena, and `nobody` for catena-gateway."""
@@ -110,7 +110,7 @@ def test_service_user_exports_before_gateway_is_restarted(start_cluster, gateway
     cluster.exit_stack.callback(gateway.kill)
     require_condition(wait_until(lambda: os.path.exists(node["nbd_socket"]), 20), "no socket")
     time.sleep(1)
-    for index, cluster.binary in enumerate((CATENA_PREVIOUS_BINARY, CATENA_BINARY)):
+    for index, cluster.binary in enumerate((CATENA_0_2_1_BINARY, CATENA_BINARY)):
         result = cluster.run_process("volume", "export", "v", cluster.directory / f"{index}.raw",
                                      user="daemon", group="daemon", extra_groups=[])
         require_condition(index == 1 or result.returncode == 0, result.stderr)

@@ -6,7 +6,7 @@ import pytest
 from cluster import run_program, wait_until
 from guest_files import check_files, start_file_writer, verify_file_system, wait_for_writes
 from guest_image import get_kernel
-from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY, CONFIG_NODES
+from harness import CATENA_BINARY, CATENA_0_2_1_BINARY, CONFIG_NODES
 from ownership_support import (get_arguments, get_socket_uri, isolate_gateway, restart_gateway,
                                upgrade_nodes, wait_for_format_3, wait_for_owner, wait_until_held)
 from packet_filter import end_partition
@@ -114,7 +114,7 @@ def test_guest_runs_through_a_config_outage_and_gateway_restarts(cluster, start_
     verify_file_system(guest, get_socket_uri(cluster))
 
 
-@pytest.mark.parametrize("cluster", [CATENA_PREVIOUS_BINARY], ids=["0.2.1"], indirect=True)
+@pytest.mark.parametrize("cluster", [CATENA_0_2_1_BINARY], ids=["0.2.1"], indirect=True)
 def test_guest_runs_through_the_upgrade_and_then_migrates(cluster, start_guest):
     guest = start_guest(get_arguments(cluster))
     start_file_writer(guest)

@@ -1,7 +1,7 @@
 """The clients of version 0.2.1 keep their rights at each step of the upgrade."""
 import pytest
 
-from harness import CATENA_PREVIOUS_BINARY
+from harness import CATENA_0_2_1_BINARY
 from ownership_support import (assert_only_owner_writes, assert_outdated, assert_owner_unaffected,
                                create_volume, get_arguments, restart_gateway, start_reader,
                                start_writer, upgrade_nodes, wait_for_format_3, wait_for_owner,
@@ -10,7 +10,7 @@ from ownership_support import (assert_only_owner_writes, assert_outdated, assert
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
+    cluster = start_cluster(binary=CATENA_0_2_1_BINARY)
     create_volume(cluster)
     return cluster
 

@@ -1,4 +1,4 @@
-"""The upgrade from the previous release, node by node and under load."""
+"""The upgrade from the previous releases, node by node and under load."""
 import collections
 import concurrent.futures
 import itertools
@@ -7,13 +7,12 @@ import threading
 
 import pytest
 
-from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_PREVIOUS_BINARY, COMMAND_TIMEOUT,
-                     CONFIG_NODES)
+from harness import (BLOCK_SIZE, CATENA_0_2_1_BINARY, CATENA_0_3_0_BINARY, CATENA_BINARY,
+                     COMMAND_TIMEOUT, CONFIG_NODES, CURRENT_FORMAT)
 from metadata_support import wait_for_status
 
 SERVERS = [f"storage-{number}" for number in (1, 2, 3, 4)]
 GATEWAYS = ["gateway-1", "gateway-2"]
-CURRENT_FORMAT = 3
 SECTOR_SIZE = 512
 SECTOR_COUNT = 64 * BLOCK_SIZE // SECTOR_SIZE
 NODE_ORDERS = {
@@ -63,15 +62,19 @@ def assert_new_volume_works(cluster, name, gateway):
 
 
 @pytest.mark.parametrize("order", NODE_ORDERS)
-def test_guests_and_fences_outlast_a_rolling_upgrade(start_cluster, order):
+@pytest.mark.parametrize("old_binary", [CATENA_0_2_1_BINARY, CATENA_0_3_0_BINARY],
+                         ids=["0.2.1", "0.3.0"])
+def test_guests_and_fences_outlast_a_rolling_upgrade(start_cluster, old_binary, order):
     """The format gate opens under load, and only after the last node has been upgraded."""
-    cluster = start_cluster(len(SERVERS), binary=CATENA_PREVIOUS_BINARY)
+    cluster = start_cluster(len(SERVERS), binary=old_binary)
     for name in ("a", "b", "moved"):
         cluster.run_command("volume", "create", name, "--size", "16M")
     machines = [cluster.start_vm(name, gateway) for name, gateway in zip("ab", GATEWAYS)]
     fenced_machine = cluster.start_vm("moved", "gateway-1")
     fenced_machine.write_block("A")
     live_machine = cluster.start_vm("moved", "gateway-2")
+    if old_binary == CATENA_0_3_0_BINARY:
+        cluster.run_command("volume", "handover", "moved", "gateway-2")
     live_machine.write_block("B")
 
     cluster.binary = CATENA_BINARY

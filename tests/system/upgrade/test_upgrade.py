@@ -11,7 +11,7 @@ from cluster import extract_fixture, run_program, wait_until
 from ownership_support import wait_for_format_3
 from volume_contents import BLOCK_SIZE, VolumeContents
 
-RELEASE_COMMITS = ["f22f599", "c71fb81", "c874eb1", "f3d7ee4"]
+RELEASE_COMMITS = ["f22f599", "c71fb81", "c874eb1", "722d3f7"]
 FORMAT_1_COMMIT = "f22f599"
 SPEC_KEYS = ["name", "id", "tenant", "size_bytes", "read_only", "iops_limit"]
 FORMAT_3_SPEC_KEYS = ["labels", "deletion_protection", "parent", "nvme_exports"]

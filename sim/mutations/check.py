@@ -87,6 +87,21 @@ def find_store_failure(
     return None
 
 
+def find_scripted_failure(
+    mutant: pathlib.Path, original: pathlib.Path, _seed_count: int, _job_count: int
+) -> str | None:
+    """Returns the first scripted test that fails in `mutant`, if it passes in `original`."""
+    result = subprocess.run([mutant, "--gtest_fail_fast"], capture_output=True, text=True)
+    if result.returncode == 0:
+        return None
+    test_name: str = re.findall(r"^\[ RUN +\] (\S+)", result.stdout, re.MULTILINE)[-1]
+    failures = re.findall(r"^\[ +FAILED +\] ([^\s,]+)", result.stdout, re.MULTILINE)
+    test_name = failures[0] if failures else test_name  # A failed check aborts the program.
+    if subprocess.run([original, f"--gtest_filter={test_name}"], capture_output=True).returncode:
+        sys.exit(f"the unchanged source fails {test_name}")
+    return test_name
+
+
 class Suite(NamedTuple):
     file_name: str
     target: str
@@ -98,6 +113,8 @@ class Suite(NamedTuple):
 SUITES = {
     "simulator": Suite("mutations.toml", "catena_simulator", "catena_sim", 20000,
                        find_simulator_failure),
+    "scripted": Suite("scripted_mutations.toml", "sim_cluster_test", "sim_cluster_test", 0,
+                      find_scripted_failure),
     "store": Suite("store_mutations.toml", "store_test", "store_test", 1000, find_store_failure),
 }
 

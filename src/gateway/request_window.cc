@@ -226,6 +226,7 @@ void RequestWindow::handle_new_epoch() {
   refusal_backoff_.reset();
   refusal_timer_.cancel();
   for (auto& [number, entry] : entries_) {
+    set_refused(entry, false);
     entry.excluded_members = 0;
     entry.state = State::kQueued;
   }
@@ -301,7 +302,14 @@ void RequestWindow::check_timeouts(TimePoint now) {
   }
 }
 
+void RequestWindow::set_refused(Entry& entry, bool was_refused) {
+  if (std::exchange(entry.was_refused, was_refused) != was_refused && entry.fragment) {
+    credit_.set_refused(entry.fragment->get_transfer_size(), was_refused, context_.loop.get_time());
+  }
+}
+
 void RequestWindow::refuse_entry(Entry& entry, Duration retry_after) {
+  set_refused(entry, true);
   entry.state = State::kRefused;
   has_refused_entries_ = true;
   is_interrupted_ = true;
@@ -310,8 +318,10 @@ void RequestWindow::refuse_entry(Entry& entry, Duration retry_after) {
     // A first refusal may end within milliseconds. A later one ends with a new epoch.
     const Duration delay = std::max(refusal_backoff_.take_delay(context_.loop.get_random()),
                                     refusal_round_count_ > 1 ? get_min_probe_interval() : 0ns);
-    refusal_timer_.start(std::max(delay, std::min(retry_after, kMaxTimeout)),
-                         [this] { retry_refused_entries(); });
+    refusal_timer_.start(std::max(delay, std::min(retry_after, kMaxTimeout)), [this] {
+      retry_refused_entries();
+      handler_.dispatch_requests();
+    });
   }
 }
 
@@ -360,6 +370,7 @@ void RequestWindow::record_answer(const Entry& entry, IoStatus status) {
 void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status) {
   auto node = entries_.extract(position);
   Entry& entry = node.mapped();
+  set_refused(entry, false);
   if (!is_suspended_) {
     record_answer(entry, status);
   }
@@ -380,6 +391,7 @@ void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status) {
 }
 
 Fragment RequestWindow::extract_fragment(EntryMap::iterator position) {
+  set_refused(position->second, false);
   Fragment fragment = std::exchange(position->second.fragment, std::nullopt).value();
   credit_.remove_message(fragment.get_transfer_size(), context_.loop.get_time());
   finish_entry(position, IoStatus::kOk);

@@ -76,6 +76,7 @@ class RequestWindow {
     std::uint32_t excluded_members = 0;  // Bit i excludes member i of the current epoch.
     State state = State::kQueued;
     bool is_on_preferred_route = false;
+    bool was_refused = false;  // In this epoch.
   };
   using EntryMap = std::map<std::uint64_t, Entry>;
 
@@ -114,6 +115,7 @@ class RequestWindow {
   void start_backlog(TimePoint stall_start_time);
   void request_turn(TimePoint now);
   void send_backlog();
+  void set_refused(Entry& entry, bool was_refused);
   void retry_refused_entries();
   void record_answer(const Entry& entry, IoStatus status);
 

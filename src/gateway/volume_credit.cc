@@ -33,6 +33,9 @@ bool VolumeCredit::has_capacity(std::uint64_t byte_count, TimePoint arrival_time
   if (is_small && small_cost_ < kSmallAllowance) {
     return true;
   }
+  if (refused_cost_ >= Credit::kMax) {
+    return false;
+  }
   if (base_.is_measuring()) {
     return get_cost() == 0;
   }
@@ -59,6 +62,16 @@ void VolumeCredit::add_message(std::uint64_t byte_count, TimePoint now) {
 void VolumeCredit::remove_message(std::uint64_t byte_count, TimePoint now) {
   advance_time(now);
   (is_small_transfer(byte_count) ? small_cost_ : large_cost_) -= get_message_cost(byte_count);
+}
+
+void VolumeCredit::set_refused(std::uint64_t byte_count, bool is_refused, TimePoint now) {
+  if (is_refused) {
+    remove_message(byte_count, now);
+    refused_cost_ += get_message_cost(byte_count);
+  } else {
+    add_message(byte_count, now);
+    refused_cost_ -= get_message_cost(byte_count);
+  }
 }
 
 void VolumeCredit::record_answer(std::uint64_t byte_count, TimePoint send_time, TimePoint now) {

@@ -19,7 +19,7 @@ class VolumeCredit {
   VolumeCredit(ZoneSharing& zone, int hop_count, TimePoint now)
       : zone_(zone), hop_count_(hop_count), update_time_(now) {}
 
-  // Returns whether the next fragment of a request may be sent. True if nothing is in flight.
+  // Returns whether the next fragment of a request may be sent. True without any message.
   [[nodiscard]] bool has_capacity(std::uint64_t byte_count, TimePoint arrival_time) const;
   // Returns the maximum size of the next fragment of a large request, a multiple of kBlockSize.
   [[nodiscard]] std::uint64_t get_fragment_size() const;
@@ -28,6 +28,9 @@ class VolumeCredit {
   // Called before remove_message for a message that has succeeded.
   void record_answer(std::uint64_t byte_count, TimePoint send_time, TimePoint now);
   void remove_message(std::uint64_t byte_count, TimePoint now);
+  // A refused message may wait for hours, for space or a damaged block, and loads no server
+  // meanwhile. So it counts only against Credit::kMax. It is reset before remove_message.
+  void set_refused(std::uint64_t byte_count, bool is_refused, TimePoint now);
 
   // The volume is waiting while it has a request for which has_capacity is false.
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
@@ -45,6 +48,7 @@ class VolumeCredit {
   Credit credit_{Credit::kMax};
   std::uint64_t small_cost_ = 0;  // In flight, as is large_cost_.
   std::uint64_t large_cost_ = 0;
+  std::uint64_t refused_cost_ = 0;
 
   TimePoint update_time_;
   Duration busy_time_{};  // With a deep queue, minus the time without, within bounds.

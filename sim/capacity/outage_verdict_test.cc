@@ -149,6 +149,18 @@ TEST_F(OutageVerdictTest, OverloadNamesNobody) {
   EXPECT_EQ(count_verdicts(), 0);
 }
 
+// The iterations of overloaded event loops grow together, so all answers can leave a gap.
+TEST_F(OutageVerdictTest, GrowingPausesNameNobody) {
+  for (const Duration pause : {170ms, 600ms}) {
+    for (const NodeId server : servers_) {
+      zone_.get_loop(server).pause(pause);
+    }
+    world_.run_for(pause + 100ms);
+  }
+  EXPECT_EQ(wait_for_verdict(1s), 0);
+  EXPECT_EQ(count_verdicts(), 0);
+}
+
 TEST_F(OutageVerdictTest, BriefPausesNameNobody) {
   for (const Duration duration : {50ms, 100ms, 200ms}) {
     for (const NodeId server : servers_) {

@@ -62,6 +62,14 @@ std::size_t count_late_answers_after(const ServerTable& table, TimePoint time) {
   });
 }
 
+// Servers that an overload has reached together also read their polls together, and leave a gap.
+bool were_most_recently_late(const ServerTable& table, const std::vector<ServerState*>& servers) {
+  const std::size_t late_count = std::ranges::count_if(servers, [&](const ServerState* server) {
+    return server->late_answer_time > server->poll_time - table.failure_timeout;
+  });
+  return 2 * late_count > servers.size();
+}
+
 // The timeouts of one fault are a heartbeat interval apart, and a little more.
 Duration get_timeout_spread(const ServerTable& table) { return table.options.failure_timeout / 3; }
 
@@ -228,6 +236,7 @@ void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowanc
   if (wait < timeout - ping_timeout ||
       kServersPerOutlier * count_late_answers_after(table_, now - own_delay - (wait / 2)) >=
           servers.size() ||
+      were_most_recently_late(table_, servers) ||
       find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever ||
       !confirm_by_ping(servers, now - own_delay - ping_timeout)) {
     return;

@@ -91,6 +91,7 @@ class ExclusionBounds:
     max_epoch_before_exclusion: int = 1
     max_restarts: int = 0
     has_old_disk: int = 0
+    has_skips: int = 0
 
 
 AnyBounds = (
@@ -120,6 +121,7 @@ SHORT_CHAIN_STAMP_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_fa
                                   has_stamps=1)
 
 FAST_BOUNDS: list[AnyBounds] = [
+    ExclusionBounds(initial_members=0b111, max_restarts=1, has_old_disk=1, has_skips=1),
     EXCLUDED_OLD_DISK_BOUNDS,
     ExclusionBounds(max_epoch_before_exclusion=2),
     ExclusionBounds(initial_members=0b111, max_epoch_before_exclusion=2),
@@ -152,6 +154,7 @@ FULL_BOUNDS: list[AnyBounds] = [
     ExclusionBounds(initial_members=0b111, max_epoch=4),
     ExclusionBounds(initial_members=0b111, max_restarts=2, has_old_disk=1),
     ExclusionBounds(max_restarts=2, has_old_disk=1),
+    ExclusionBounds(initial_members=0b111, max_restarts=2, has_old_disk=1, has_skips=1),
     OwnershipBounds(client_count=2, max_timeouts=2, max_delays=2, max_restarts=1),
     OwnershipBounds(max_writes=2, max_delays=1, max_restarts=1),
     OwnershipBounds(max_index=8, max_writes=2, max_timeouts=0, max_handovers=2),

@@ -54,7 +54,7 @@ byte awaited_servers;
 byte sealed_servers;
 bool is_limited;              /* The proposal counts every witness as restarted. */
 bool has_running_witness;
-bool has_fresh_witness;
+byte fresh_witnesses;
 bool is_log_committed;
 byte log_record;
 byte reported_servers;        /* Their restarted processes have reported no decision. */
@@ -170,7 +170,7 @@ inline clear_proposal() {
   sealed_servers = 0;
   is_limited = false;
   has_running_witness = false;
-  has_fresh_witness = false;
+  fresh_witnesses = 0;
   is_log_committed = false;
   log_record = 0
 }
@@ -198,7 +198,7 @@ inline handle_seal() {
      has_running_witness = has_running_witness ||
          (!is_limited && SELF.first_prepared_epoch != 0 &&
           SELF.first_prepared_epoch <= active_epoch);
-     has_fresh_witness = has_fresh_witness || !CONTAINS(stale_servers, self)
+     fresh_witnesses = fresh_witnesses | (BIT(self) & ~stale_servers)
   :: else
   fi;
   is_log_committed = is_log_committed || SELF.is_committed;
@@ -372,7 +372,10 @@ end:
 #elif defined(MISTAKE_RESTARTED_SERVER_SUFFICES_ALONE)
 #define MAY_PROPOSE (!IS_OPEN || (SUCCESSOR(active_members) & reported_servers) != 0)
 #else
-#define MAY_PROPOSE (!IS_OPEN || (SUCCESSOR(active_members) & ~reported_servers) == 0)
+/* With skips, every server that has not reported counts as skipped, and one fresh disk suffices. */
+#define MAY_PROPOSE \
+  (!IS_OPEN || (SUCCESSOR(active_members) & ~reported_servers) == 0 || \
+   (HAS_SKIPS && (SUCCESSOR(active_members) & reported_servers & ~stale_servers) != 0))
 #endif
 
 proctype config_service() {
@@ -397,7 +400,8 @@ end:
      }
   :: d_step {
        phase == SEALING && awaited_servers == 0 &&
-       (has_running_witness || (has_fresh_witness && (active_members & ~sealed_servers) == 0)) ->
+       (has_running_witness || (fresh_witnesses != 0 && (active_members & ~sealed_servers) == 0) ||
+        (HAS_SKIPS && HAS_TWO(fresh_witnesses))) ->
        has_freshness_limit = is_limited;
        awaited_servers = proposed_members;
        phase = PREPARING

@@ -20,8 +20,7 @@ interrupted is refused if a name has been reused.
 
 **Cost.** One or two small records per change, in commits that took place anyway. Later requests erase them after 5 minutes.
 
-**What remains.** If a leader fails between the commit of an update or attach and that of its result, the repetition applies it
-to the same volume again, possibly after another operator's change. Clients that send no key are [protected in part](repetition-without-key.md).
+**What remains.** A request that a leader's failure interrupts was [fixed later](command-outcome.md). Clients that send no key are [protected in part](repetition-without-key.md).
 A refusal is stored like any result, on purpose: a delayed attempt must not take effect after its client was told that it failed.
 
 **Tests.** `tests/system/metadata/test_retry_reaches_newer_volume.py` and `sim/cluster/repeated_request_test.cc`.

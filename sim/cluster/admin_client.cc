@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "config/api/attempt_history.h"
 #include "config/api/request_target.h"
 #include "sim/checks/violation.h"
 
@@ -14,22 +15,28 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kAnswerTimeout = 120s;
 
-void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion);
+void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion,
+                  const config::AttemptHistory& history = {});
 
 // One attempt. If it is destroyed without a final answer, for example with its process, the request
 // is submitted again.
 class Attempt {
  public:
-  Attempt(Cluster& cluster, admin::Request request, AdminCompletion completion)
-      : cluster_(cluster), request_(std::move(request)), completion_(std::move(completion)) {}
+  Attempt(Cluster& cluster, admin::Request request, AdminCompletion completion,
+          config::AttemptHistory history)
+      : cluster_(cluster),
+        request_(std::move(request)),
+        completion_(std::move(completion)),
+        history_(std::move(history)) {}
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
 
   ~Attempt() {
     if (completion_) {
       cluster_.get_world().get_loop().start_timer(
-          kRetryDelay, [&cluster = cluster_, request = request_, completion = completion_] {
-            send_request(cluster, request, completion);
+          kRetryDelay,
+          [&cluster = cluster_, request = request_, completion = completion_, history = history_] {
+            send_request(cluster, request, completion, history);
           });
     }
   }
@@ -41,9 +48,10 @@ class Attempt {
       spdlog::info("admin: {} => {}", request_.ShortDebugString(),
                    response ? response->ShortDebugString() : response.error().message);
     }
-    if (!is_retryable(response)) {
+    if (auto outcome =
+            history_.add_attempt(std::move(response), config::AttemptHistory::Source::kReplica)) {
       cluster_.get_world().get_loop().defer(
-          std::bind_front(std::exchange(completion_, nullptr), std::move(response)));
+          std::bind_front(std::exchange(completion_, nullptr), *std::move(outcome)));
     }
   }
 
@@ -51,10 +59,13 @@ class Attempt {
   Cluster& cluster_;
   admin::Request request_;
   AdminCompletion completion_;
+  config::AttemptHistory history_;
 };
 
-void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion) {
-  auto attempt = std::make_unique<Attempt>(cluster, std::move(request), std::move(completion));
+void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion,
+                  const config::AttemptHistory& history) {
+  auto attempt =
+      std::make_unique<Attempt>(cluster, std::move(request), std::move(completion), history);
   const NodeId leader = cluster.get_metadata_cluster().get_leader();
   if (leader == NodeId::kNone || !cluster.get_node(leader).process) {
     return;
@@ -69,8 +80,11 @@ void send_request(Cluster& cluster, admin::Request request, AdminCompletion comp
   });
 }
 
-// The CLI looks it up before its first attempt.
-admin::Request add_expected_id(Cluster& cluster, admin::Request request) {
+// Adds the idempotency key and the expected_id, as the CLI does before its first attempt.
+admin::Request prepare_request(Cluster& cluster, admin::Request request) {
+  if (request.idempotency_key().empty()) {
+    request.set_idempotency_key(fmt::format("k{}", cluster.allocate_request_number()));
+  }
   const std::optional<config::RequestTarget> target = config::find_request_target(request);
   if (!target || request.has_expected_id()) {
     return request;
@@ -89,11 +103,11 @@ admin::Request add_expected_id(Cluster& cluster, admin::Request request) {
 }  // namespace
 
 void submit_admin_request(Cluster& cluster, admin::Request request, AdminCompletion completion) {
-  send_request(cluster, add_expected_id(cluster, std::move(request)), std::move(completion));
+  send_request(cluster, prepare_request(cluster, std::move(request)), std::move(completion));
 }
 
 Result<admin::Response> execute_admin_request(Cluster& cluster, admin::Request request) {
-  return execute_api_request(cluster, add_expected_id(cluster, std::move(request)));
+  return execute_api_request(cluster, prepare_request(cluster, std::move(request)));
 }
 
 Result<admin::Response> execute_api_request(Cluster& cluster, admin::Request request) {
@@ -103,6 +117,17 @@ Result<admin::Response> execute_api_request(Cluster& cluster, admin::Request req
     require(false, "liveness: no answer to admin request '{}'", request.ShortDebugString());
   }
   return *response;
+}
+
+Result<admin::Response> execute_single_attempt(Cluster& cluster, const admin::Request& request) {
+  std::optional<Result<admin::Response>> response;
+  Node& node = cluster.get_node(cluster.get_metadata_cluster().get_leader());
+  node.process->get_loop().defer([&] {
+    node.config->handle_admin_request(request, [&](const auto& result) { response = result; });
+  });
+  require(cluster.get_world().run_until([&] { return response.has_value(); }, kAnswerTimeout),
+          "liveness: no answer to admin request '{}'", request.ShortDebugString());
+  return response.value();
 }
 
 admin::Request parse_admin_request(const std::string& text) {

@@ -16,8 +16,11 @@ void submit_admin_request(Cluster& cluster, admin::Request request, AdminComplet
 // Runs the world until the request is answered. A missing answer is a liveness violation.
 Result<admin::Response> execute_admin_request(Cluster& cluster, admin::Request request);
 
-// The same without the expected_id that the CLI adds.
+// The same without the idempotency key and the expected_id that the CLI adds.
 Result<admin::Response> execute_api_request(Cluster& cluster, admin::Request request);
+
+// Sends `request` once, to a leader that must keep running, and returns any answer.
+Result<admin::Response> execute_single_attempt(Cluster& cluster, const admin::Request& request);
 
 // Returns the request with the given fields, in Protobuf text format.
 admin::Request parse_admin_request(const std::string& text);

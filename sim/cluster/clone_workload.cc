@@ -123,7 +123,8 @@ void CloneWorkload::run_request(const std::string& text,
           return;
         }
         require(response.error().code == ErrorCode::kFailedPrecondition ||
-                    response.error().code == ErrorCode::kNoSpace,
+                    response.error().code == ErrorCode::kNoSpace ||
+                    may_have_effect(response.error()),
                 "clones: {}: {}", text, response.error().message);
         cluster_.get_world().get_loop().start_timer(
             kRetryDelay, lifetime_.guard([this, text, is_final] { run_request(text, is_final); }));

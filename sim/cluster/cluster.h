@@ -97,6 +97,9 @@ class Cluster {
   // Returns a hash of the time, the endpoints and the size of every message so far.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
 
+  // Returns a number for an idempotency key.
+  std::uint64_t allocate_request_number() { return ++request_count_; }
+
   // Adds and starts empty servers.
   void add_servers(std::uint32_t count, std::uint64_t capacity_blocks);
   // Both do nothing if the node is already in that state.
@@ -145,6 +148,7 @@ class Cluster {
   std::vector<GatewayObserver> gateway_observers_;
   Network::Observer message_observer_;
   std::uint64_t digest_ = 0;
+  std::uint64_t request_count_ = 0;
   std::map<NodeId, Node> nodes_;
 };
 

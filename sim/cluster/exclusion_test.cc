@@ -1,5 +1,7 @@
 // Exclusions: the survivors of a fault change their chains without the leader.
 
+#include <gmock/gmock.h>
+
 #include <algorithm>
 
 #include "sim/checks/message_body.h"
@@ -9,6 +11,8 @@
 namespace catena::sim {
 namespace {
 
+using ::testing::HasSubstr;
+using ::testing::Not;
 using ::testing::WithParamInterface;
 
 constexpr unsigned kHead = 0b001;
@@ -69,6 +73,14 @@ class ExclusionTest : public ScenarioTest {
   std::string explain_volume() {
     const admin::Request request = parse_admin_request("explain_volume { name: 'v1' }");
     return execute_admin_request(*cluster_, request)->explanation().reason();
+  }
+
+  // Requires a lone survivor.
+  NodeId find_temporary_member() {
+    const auto& participants = cluster_->get_metadata().get_exclusion().participants();
+    return NodeId{std::ranges::find(participants, std::to_underlying(survivors_.front()),
+                                    &proto::ExclusionRecord::Participant::server)
+                      ->temporary_server()};
   }
 
   const proto::Volume& get_record() { return cluster_->get_metadata().find_volume(1)->volume(); }
@@ -238,6 +250,153 @@ TEST_F(ExclusionTest, SalvageReportsThatAnOpenSuccessorMayHoldLaterWrites) {
       execute_admin_request(*cluster_, parse_admin_request("salvage_volume { name: 'v1' }"));
   ASSERT_TRUE(response) << response.error().message;
   EXPECT_TRUE(response->salvage().lacks_last_writes());
+  expect_healing_without_loss();
+}
+
+// The survivors and the gateway serve in the successor, and only the excluded head is heard.
+class UnheardSuccessorTest : public ExclusionTest {
+ protected:
+  UnheardSuccessorTest() {
+    start_chain();
+    get_guest().exit();
+    world_.run_for(2s);
+    cut_off(kHead);
+    wait_for_notice();
+    world_.run_for(5ms);
+    cluster_->get_network().heal();
+    for (const NodeId node : {survivors_[0], survivors_[1], kFirstGateway}) {
+      cluster_->get_network().partition(node, excluded_.front());
+      for (const NodeId replica : cluster_->list_nodes(Role::kConfig)) {
+        cluster_->get_network().partition(node, replica);
+      }
+    }
+    get_guest().restart();
+    workload_->wait_until_idle("a guest's start");
+    complete_write(kFirstBlock);
+    world_.run_for(5s);
+  }
+};
+
+TEST_F(UnheardSuccessorTest, ExcludedMemberDoesNotShowThatTheVolumeHasNoClient) {
+  EXPECT_FALSE(execute_request("delete_volume { name: 'v1' }"));
+}
+
+TEST_F(UnheardSuccessorTest, ExcludedMemberDoesNotReleaseTheName) {
+  get_guest().get_volume().expected_errors.insert(IoStatus::kDeleted);
+  ASSERT_TRUE(execute_request("delete_volume { name: 'v1' force: true }"));
+  EXPECT_FALSE(execute_request("create_volume { name: 'v1' size_bytes: 4096 }"));
+  cluster_->get_network().heal();
+  world_.run_for(5s);
+  EXPECT_TRUE(execute_request("create_volume { name: 'v1' size_bytes: 4096 }"));
+}
+
+TEST_F(ExclusionTest, LostTemporaryMemberDoesNotStallTheReturnedChain) {
+  start_chain();
+  cut_off(kHeadAndTail);
+  wait_for_notice();
+  world_.run_for(5ms);
+  stop_config_service();
+  stop_nodes({find_temporary_member()});
+  get_guest().write(kFirstBlock);
+  world_.run_for(1s);
+  cluster_->get_network().heal();
+  workload_->wait_until_idle("a write without the config service", 10s);
+  start_config_service();
+  expect_healing_without_loss();
+}
+
+TEST_F(ExclusionTest, RemovalAndSalvageRespectAnUnrecordedTemporaryMember) {
+  start_chain();
+  cut_off(kHeadAndTail);
+  write_in_successor();
+  const NodeId temporary_member = find_temporary_member();
+  stop_nodes({temporary_member});
+  replace_survivors_with_excluded_members();
+  cluster_->erase_disk(survivors_.front());
+  cluster_->start_node(survivors_.front());
+  world_.run_for(10s);
+  for (const std::string& text :
+       {fmt::format("remove_server {{ server: '{}' }}", temporary_member),
+        fmt::format("remove_server {{ server: '{}' force: true }}", temporary_member),
+        std::string("salvage_volume { name: 'v1' accept_loss: true force: true }")}) {
+    const Status status = execute_request(text);
+    ASSERT_FALSE(status) << text;
+    EXPECT_THAT(status.error().message, HasSubstr(format_node_id(temporary_member)));
+  }
+  expect_healing_without_loss();
+}
+
+TEST_F(ExclusionTest, RemovalOfAnUnrecordedTemporaryMemberResumesTheVolumeWithAcceptLoss) {
+  start_chain();
+  cut_off(kHeadAndTail);
+  write_in_successor();
+  const NodeId temporary_member = find_temporary_member();
+  stop_nodes({temporary_member, kFirstGateway});
+  replace_survivors_with_excluded_members();
+  cluster_->erase_disk(survivors_.front());
+  cluster_->start_node(survivors_.front());
+  world_.run_for(10s);
+  cluster_->get_monitor().discard_history(1);
+  ASSERT_TRUE(execute_request(
+      fmt::format("remove_server {{ server: '{}' accept_loss: true }}", temporary_member)));
+  EXPECT_TRUE(world_.run_until([&] { return get_record().has_data_loss(); }, 60s));
+}
+
+TEST_F(ExclusionTest, IdleVolumeThatAwaitsItsOpenSuccessorIsUnavailable) {
+  start_chain();
+  cut_off(kHeadAndTail);
+  wait_for_notice();
+  const NodeId temporary_member = find_temporary_member();
+  stop_nodes({survivors_.front()});
+  world_.run_for(1ms);
+  stop_nodes({temporary_member});
+  cluster_->get_network().heal();
+  world_.run_for(10s);
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().unavailable(), 1);
+  EXPECT_THAT(explain_volume(), HasSubstr(format_node_id(temporary_member)));
+  cluster_->start_node(temporary_member);
+  world_.run_for(10s);
+  EXPECT_THAT(explain_volume(), Not(HasSubstr(format_node_id(temporary_member))));
+  expect_healing_without_loss();
+}
+
+TEST_F(ExclusionTest, SkipResumesAVolumeWhoseFreshSurvivorHasNoDecision) {
+  start_chain();
+  cut_off(kHead);
+  wait_for_notice();
+  stop_config_service();
+  stop_servers();
+  cluster_->get_network().heal();
+  start_config_service();
+  start_servers();
+  stop_nodes({survivors_.front()});
+  expect_read_to_wait(20s);
+  const auto explanation =
+      execute_admin_request(*cluster_, parse_admin_request("explain_volume { name: 'v1' }"));
+  EXPECT_EQ(explanation.value().explanation().command(),
+            fmt::format("catena server skip {}", survivors_.front()));
+  const auto response = execute_admin_request(
+      *cluster_,
+      parse_admin_request(fmt::format("skip_servers {{ servers: '{}' }}", survivors_.front())));
+  EXPECT_EQ(response.value().skipped().resumable_count(), 1);
+  workload_->wait_until_idle("a read after the skip", 10s);
+  expect_healing_without_loss();
+}
+
+TEST_F(ExclusionTest, SkipDoesNotGiveUpASuccessorWithoutAFreshReport) {
+  start_chain();
+  cut_off(kHeadAndTail);
+  write_in_successor();
+  const NodeId temporary_member = find_temporary_member();
+  stop_nodes({temporary_member});
+  replace_survivors_with_excluded_members();
+  world_.run_for(10s);
+  const auto response = execute_admin_request(
+      *cluster_, parse_admin_request(fmt::format("skip_servers {{ servers: '{}' servers: '{}' }}",
+                                                 survivors_.front(), temporary_member)));
+  EXPECT_EQ(response.value().skipped().resumable_count(), 0);
+  EXPECT_EQ(response.value().skipped().blocked_count(), 1);
+  expect_read_to_wait(10s);
   expect_healing_without_loss();
 }
 

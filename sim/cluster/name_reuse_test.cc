@@ -1,6 +1,8 @@
 // Requests that overlap the deletion of a volume and the reuse of its name.
 
+#include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
+#include "wire/chain.pb.h"
 
 namespace catena::sim {
 namespace {
@@ -71,6 +73,49 @@ TEST_F(NameReuseTest, DeposedLeaderDoesNotGiveANewClientTheDeletedVolume) {
   reuse_name(kSecondGateway);
   expect_new_guest_to_write();
 }
+
+// The parameter is whether the leader changes before the deletion.
+class UnheardDrainTest : public NameReuseTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnheardDrainTest, MemberThatHasLeftTheChainDoesNotReleaseTheName) {
+  const NodeId drained_server = start_with_volume({.server_count = 9, .rack_count = 9})[1];
+  start_drain(drained_server);
+  wait_for_message([&](const Message& message) {
+    return message.type == MessageType::kChangeRequest && message.receiver == drained_server &&
+           parse_body<proto::ChangeRequest>(message).step() == proto::ChangeRequest::RECORD;
+  });
+  const std::vector<NodeId> members = get_chain();
+  for (const NodeId replica : cluster_->list_nodes(Role::kConfig)) {
+    for (const NodeId member : members) {
+      cluster_->get_network().partition(replica, member);
+    }
+  }
+  if (GetParam()) {
+    cluster_->get_metadata_cluster().depose_leader();
+  }
+  world_.run_for(10s);
+  cluster_->stop_node(drained_server, StopMode::kCrash);
+  get_guest().get_volume().expected_errors.insert(IoStatus::kDeleted);
+  ASSERT_EQ(get_chain(), members);
+  ASSERT_TRUE(execute_admin_request(
+      *cluster_, parse_admin_request("delete_volume { name: 'v1' force: true }")));
+  cluster_->get_network().heal();
+  for (const NodeId member : members) {
+    if (member != drained_server) {
+      cluster_->get_network().isolate(member);
+    }
+  }
+  cluster_->start_node(drained_server);
+  world_.run_for(5s);
+  const admin::Request creation =
+      parse_admin_request("create_volume { name: 'v1' size_bytes: 4096 }");
+  EXPECT_FALSE(execute_admin_request(*cluster_, creation));
+  cluster_->get_network().heal();
+  world_.run_for(5s);
+  EXPECT_TRUE(execute_admin_request(*cluster_, creation));
+}
+
+INSTANTIATE_TEST_SUITE_P(LeaderChanges, UnheardDrainTest, testing::Bool());
 
 // Asserts that a known issue still occurs. See journal/bugs/deleted-name-records.md.
 TEST_F(NameReuseTest, RecordsOfDeletedNamesAreNeverErased) {

@@ -313,6 +313,40 @@ TEST_F(OwnershipTest, AttachThatAnotherOneSupersedesDoesNotReportSuccess) {
   EXPECT_EQ(write_block(get_owner(), 20s), IoStatus::kOk);
 }
 
+TEST_F(OwnershipTest, DelayedHandoverDoesNotPassALaterOwner) {
+  start_owner();
+  Guest& target = start_guest();
+  ASSERT_EQ(read_sectors(target), IoStatus::kOk);
+  world_.run_for(2s);
+  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+    cluster_->get_network().partition(kSecondGateway, server);
+  }
+  const auto response = execute_admin_request(
+      *cluster_, parse_admin_request("hand_over_volume { name: 'v1' gateway: 'gateway-1' }"));
+  ASSERT_EQ(response.error().code, ErrorCode::kOutcomeUnknown);
+  get_owner().exit();
+  ASSERT_EQ(write_block(start_guest(2)), IoStatus::kOk);
+  cluster_->get_network().heal();
+  world_.run_for(10s);
+  EXPECT_EQ(write_block(target), IoStatus::kNotOwner);
+}
+
+TEST_F(OwnershipTest, RepeatedRevertsDoNotReleaseASilentOwner) {
+  start_owner();
+  const auto execute_request = [this](const char* text) {
+    return execute_admin_request(*cluster_, parse_admin_request(text));
+  };
+  ASSERT_TRUE(execute_request("create_snapshot { name: 'v1' snapshot: 's' }"));
+  cluster_->get_network().isolate(kFirstGateway);
+  for (const auto end = world_.get_time() + kHoldTimeout; world_.get_time() < end;) {
+    const auto response = execute_request("revert_snapshot { name: 'v1' snapshot: 's' }");
+    ASSERT_FALSE(response);
+    ASSERT_TRUE(response.error().message.contains("volume attach")) << response.error().message;
+  }
+  cluster_->get_network().heal();
+  EXPECT_EQ(write_block(get_owner(), 10s), IoStatus::kOk);
+}
+
 TEST_F(OwnershipTest, HandoverLetsATargetThatHasReadTakeTheVolume) {
   start_owner();
   Guest& target = start_guest();

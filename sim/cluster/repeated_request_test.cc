@@ -57,7 +57,7 @@ TEST_F(RepeatedRequestTest, InterruptedDeletionSucceedsAndNeverReachesANewerVolu
   EXPECT_TRUE(execute_request(deletion));
   discard_results();
   ASSERT_TRUE(execute_request(creation));
-  EXPECT_FALSE(execute_request(deletion));
+  EXPECT_TRUE(execute_request(deletion));
   EXPECT_EQ(count_volumes(), 1);
 }
 
@@ -71,6 +71,52 @@ TEST_F(RepeatedRequestTest, InterruptedCreationSucceedsOnlyForTheSameKeyAndReque
   EXPECT_FALSE(
       execute_request("idempotency_key: 'a' create_volume { name: 'v0' size_bytes: 512 }"));
   EXPECT_EQ(count_volumes(), 2);
+}
+
+TEST_F(RepeatedRequestTest, InterruptedChangeDoesNotUndoALaterOne) {
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
+  const auto get_spec = [this] {
+    return cluster_->get_metadata().find_volume(1)->volume().spec().DebugString();
+  };
+  ASSERT_TRUE(execute_request("create_nvme_export { name: 'v' host: 'h' }"));
+  for (const auto& [change, later_change] :
+       std::map<std::string, std::string>{{"attach_volume { name: 'v' gateway: 'gateway-0' }",
+                                           "attach_volume { name: 'v' gateway: 'gateway-1' }"},
+                                          {"delete_nvme_export { name: 'v' host: 'h' }",
+                                           "create_nvme_export { name: 'v' host: 'h' }"},
+                                          {"update_volume { name: 'v' iops_limit: 100 }",
+                                           "update_volume { name: 'v' iops_limit: 200 }"}}) {
+    ASSERT_TRUE(execute_request("idempotency_key: 'a' " + change));
+    ASSERT_TRUE(execute_request(later_change));
+    const std::string expected_spec = get_spec();
+    discard_results();
+    std::ignore = execute_request("idempotency_key: 'a' " + change);
+    EXPECT_EQ(get_spec(), expected_spec) << change;
+    world_.run_for(config::RequestLog::kRetentionTime);
+  }
+}
+
+TEST_F(RepeatedRequestTest, InterruptedCreationDoesNotRecreateADeletedVolume) {
+  const std::string creation =
+      "idempotency_key: 'a' create_volume { name: 'v' size_bytes: 4096 count: 2 }";
+  ASSERT_TRUE(execute_request(creation));
+  ASSERT_TRUE(execute_request("delete_volume { name: 'v1' }"));
+  discard_results();
+  EXPECT_TRUE(execute_request(creation));
+  EXPECT_EQ(count_volumes(), 1);
+}
+
+TEST_F(RepeatedRequestTest, DeletedParentAcceptsNoChange) {
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
+  ASSERT_TRUE(execute_request("create_snapshot { name: 'v' snapshot: 's' }"));
+  ASSERT_TRUE(execute_request("clone_volume { name: 'v' snapshot: 's' new_name: 'clone' }"));
+  stop_servers();
+  expect_error("delete_volume { name: 'v' force: true }", ErrorCode::kPending);
+  for (const char* change : {"update_volume { name: 'v' read_only: false }",
+                             "attach_volume { name: 'v' gateway: 'gateway-0' }",
+                             "create_nvme_export { name: 'v' host: 'h' }"}) {
+    expect_error(change, ErrorCode::kNotFound);
+  }
 }
 
 TEST_F(RepeatedRequestTest, ChangeOfAReusedVolumeNameNeedsTheIdForEver) {
@@ -125,7 +171,7 @@ TEST_F(RepeatedRequestTest, InterruptedTenantDeletionSucceedsAndNeverReachesANew
   EXPECT_TRUE(execute_request(deletion));
   discard_results();
   ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
-  EXPECT_FALSE(execute_request(deletion));
+  EXPECT_TRUE(execute_request(deletion));
   EXPECT_TRUE(cluster_->get_metadata().get_tenants().contains("t"));
 }
 
@@ -159,7 +205,7 @@ TEST_F(RepeatedRequestTest, DelayedAttemptOfARefusedRequestHasNoEffect) {
 TEST_F(RepeatedRequestTest, LaterRequestsEraseExpiredRecords) {
   ASSERT_TRUE(execute_request("idempotency_key: 'a' create_volume { name: 'v' size_bytes: 4096 }"));
   ASSERT_TRUE(execute_request("idempotency_key: 'b' delete_volume { name: 'v' }"));
-  EXPECT_EQ(cluster_->get_metadata().get_requests().size(), 3);
+  EXPECT_EQ(cluster_->get_metadata().get_requests().size(), 4);
   world_.run_for(config::RequestLog::kRetentionTime);
   ASSERT_TRUE(execute_request("idempotency_key: 'c' pause_recovery {}"));
   EXPECT_EQ(cluster_->get_metadata().get_requests().size(), 1);

@@ -18,6 +18,7 @@
 #include "base/assign_or_return.h"
 #include "base/backoff.h"
 #include "base/host_name.h"
+#include "config/api/attempt_history.h"
 
 namespace catena {
 namespace {
@@ -41,11 +42,12 @@ std::string describe_caller() {
       sudo_user != nullptr ? fmt::format(" via sudo by {}", sudo_user) : ""));
 }
 
-Error make_unavailable_error(const Error& cause, bool may_have_taken_effect) {
-  return make_error(may_have_taken_effect ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
-                    "the config service is unavailable{}: {}",
-                    may_have_taken_effect ? " and may have applied the request" : "", cause.message)
-      .error();
+config::AttemptHistory::Source get_source(const AdminAttempt& attempt) {
+  using Source = config::AttemptHistory::Source;
+  if (!attempt.has_reached_replica) {
+    return Source::kNoAnswer;
+  }
+  return attempt.leader_address.empty() ? Source::kReplica : Source::kRedirect;
 }
 
 }  // namespace
@@ -143,7 +145,8 @@ AdminResult AdminClient::send_query(HttpRequest request, Duration stale_delay, D
     staleness_ = std::move(outcome.attempt.staleness);
   }
   if (is_retryable(outcome.attempt.result)) {
-    return std::unexpected(make_unavailable_error(outcome.attempt.result.error(), false));
+    return make_error(ErrorCode::kUnavailable, "the config service is unavailable: {}",
+                      outcome.attempt.result.error().message);
   }
   return std::move(outcome.attempt.result);
 }
@@ -152,14 +155,13 @@ AdminResult AdminClient::send_change(const HttpRequest& request, Duration timeou
   const auto deadline = Clock::now() + timeout;
   auto last_contact_time = Clock::now();
   Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
-  bool may_have_taken_effect = false;
+  config::AttemptHistory history;
   for (bool is_first = true;; is_first = false) {
     // A change may wait for storage servers, but leaves time for an attempt at the next leader.
     AdminAttempt attempt = connection_.send_request(request, timeout / 2);
-    if (!is_retryable(attempt.result)) {
-      return std::move(attempt.result);
+    if (auto outcome = history.add_attempt(std::move(attempt.result), get_source(attempt))) {
+      return *std::move(outcome);
     }
-    may_have_taken_effect |= attempt.result.error().code == ErrorCode::kTimeout;
     retry_after_count_ += attempt.retry_after > 0s ? 1 : 0;
     if (attempt.has_reached_replica) {
       last_contact_time = Clock::now();
@@ -170,7 +172,7 @@ AdminResult AdminClient::send_change(const HttpRequest& request, Duration timeou
     const Duration delay =
         is_first && is_redirected ? 0s : attempt.retry_after + backoff.take_delay(get_random());
     if (Clock::now() + delay >= std::min(deadline, last_contact_time + kUnreachableTimeout)) {
-      return std::unexpected(make_unavailable_error(attempt.result.error(), may_have_taken_effect));
+      return std::unexpected(history.describe_failure());
     }
     std::this_thread::sleep_for(delay);
   }

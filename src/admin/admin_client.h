@@ -23,8 +23,8 @@ class AdminClient {
 
   // Follows redirects, obeys Retry-After and tries the other replicas, and starts no attempt after
   // `timeout`. A repeated attempt does not fail because an earlier one took effect. Gives up early
-  // if every replica keeps refusing connections. kUnavailable means that the request had no effect,
-  // and kTimeout that it may have had one. A request that only reads is hedged; see HedgedQuery.
+  // if every replica keeps refusing connections. See may_have_effect for what an error
+  // says about a change. A request that only reads is hedged; see HedgedQuery.
   // A change without an expected_id gets that of the present holder of its name.
   Result<admin::Response> call(admin::Request request, Duration timeout = kDefaultTimeout);
 

@@ -13,6 +13,7 @@ namespace catena {
 namespace {
 
 using testing::HasSubstr;
+using testing::StartsWith;
 
 constexpr const char* kToken = "0123456789abcdef";
 
@@ -161,8 +162,30 @@ TEST_F(AdminClientTest, SaysThatAnUnansweredChangeMayHaveTakenEffect) {
   AdminClient client = create_client({start_replica({make_failure(ErrorCode::kTimeout)})});
   request_.mutable_pause_recovery();
   const Error error = client.call(request_, 2s).error();
-  EXPECT_EQ(error.code, ErrorCode::kTimeout);
-  EXPECT_THAT(error.message, HasSubstr("may have applied"));
+  EXPECT_EQ(error.code, ErrorCode::kOutcomeUnknown);
+  EXPECT_THAT(error.message, StartsWith("outcome unknown: "));
+}
+
+TEST_F(AdminClientTest, RevokedTokenDoesNotRefuteAnEarlierAttempt) {
+  AdminClient client = create_client({start_replica(
+      {make_failure(ErrorCode::kTimeout), make_failure(ErrorCode::kPermissionDenied)})});
+  request_.mutable_pause_recovery();
+  EXPECT_EQ(client.call(request_).error().code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(client.call(request_).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AdminClientTest, PendingChangeIsNotRepeated) {
+  AdminClient client = create_client({start_replica({make_failure(ErrorCode::kPending), {}})});
+  request_.mutable_pause_recovery();
+  EXPECT_EQ(client.call(request_).error().message, "pending: scripted failure");
+}
+
+TEST_F(AdminClientTest, RedirectDoesNotHideTheLeadersError) {
+  const std::string leader = start_replica({{make_error(ErrorCode::kTimeout, "cause")}});
+  const std::string follower = start_replica({make_failure(ErrorCode::kUnavailable, leader)});
+  request_.mutable_pause_recovery();
+  EXPECT_THAT(create_client({leader, follower, follower}).call(request_, 1s).error().message,
+              HasSubstr("unknown: cause;"));
 }
 
 TEST_F(AdminClientTest, WrongTokenReachesNoService) {

@@ -93,7 +93,7 @@ Status create_credential(const CommandContext& context, admin::Request& request,
   }
   const Result<admin::Response> response = context.client.call(request);
   if (!response) {
-    if (response.error().code != ErrorCode::kTimeout) {
+    if (!may_have_effect(response.error())) {
       std::filesystem::remove(key_file, ignored);
     }
     return std::unexpected(response.error());

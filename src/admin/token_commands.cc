@@ -45,7 +45,7 @@ Status create_token(const CommandContext& context, admin::Request& request,
   CATENA_RETURN_IF_ERROR(write_token_files(context.cluster, token, directory));
   const Result<admin::Response> response = context.client.call(request);
   if (!response) {
-    if (response.error().code != ErrorCode::kTimeout) {
+    if (!may_have_effect(response.error())) {
       for (const char* name : {"ca.pem", "api.token", kClusterFileName, ""}) {
         std::filesystem::remove(directory / name, ignored);
       }

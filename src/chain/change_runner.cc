@@ -89,6 +89,8 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
     timeout_count_ = 0;
     if (awaited_servers_.empty()) {
       finish_step();
+    } else if (is_exclusion_ && step_ == Request::SEAL && !is_own_seal_deferred()) {
+      send_requests();
     }
   } else if (is_exclusion_) {
     count_probe("chain.exclusion_change_refused");
@@ -221,6 +223,10 @@ bool ChangeRunner::wait_for_leases() {
   return now < expiry;
 }
 
+bool ChangeRunner::is_own_seal_deferred() const {
+  return is_exclusion_ && step_ == Request::SEAL && awaited_servers_.size() > 1;
+}
+
 void ChangeRunner::start_timer() {
   timer_.start(is_standby_ ? kStandbyInterval : kResendInterval, [this] { handle_timeout(); });
 }
@@ -283,7 +289,8 @@ void ChangeRunner::finish_step() {
 
 void ChangeRunner::send_requests() {
   for (const Participant& participant : coordinator_.get_participants()) {
-    if (!awaited_servers_.contains(participant.server)) {
+    if (!awaited_servers_.contains(participant.server) ||
+        (participant.server == context_.self && is_own_seal_deferred())) {
       continue;
     }
     if (participant.server == context_.self) {

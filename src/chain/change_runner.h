@@ -24,8 +24,9 @@ namespace catena {
 // and both seal every member, so the members decide at most one successor of an epoch.
 //
 // The first survivor of an exclusion runs the steps without the excluded members, whose leases it
-// has revoked. Every new member stores the decision before any is activated. It gives up at the
-// first refusal, and the leader takes over when the exclusion is closed.
+// has revoked. It seals itself last, so that the old chain stays intact unless the others take
+// part. Every new member stores the decision before any is activated. It gives up at the first
+// refusal, and the leader takes over when the exclusion is closed.
 class ChangeRunner {
  public:
   using LocalHandler = std::function<void(const proto::ChangeRequest&)>;
@@ -69,6 +70,7 @@ class ChangeRunner {
   void revoke_leases();
   // Returns true, and finishes the step later, while an excluded member may answer a read.
   bool wait_for_leases();
+  [[nodiscard]] bool is_own_seal_deferred() const;
   void start_timer();
   void start_step(Step step);
   void finish_step();

@@ -132,10 +132,6 @@ ReplyStatus OwnerTable::check_writer(const WriteRequest& request) const {
   return sessions_->is_fenced(*session) ? ReplyStatus::kFenced : ReplyStatus::kOk;
 }
 
-bool OwnerTable::is_new_reader_gateway(NodeId gateway) const {
-  return state_.newest_client.gateway != gateway || !may_be_reader(state_.newest_client.number);
-}
-
 void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
   status.set_written_bytes(get_written_blocks() * kBlockSize);
   status.set_attachment_sequence(get_attachment_sequence());
@@ -152,6 +148,7 @@ void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
     }
     if (may_be_reader(state_.newest_client.number)) {
       status.add_reader_gateways(std::to_underlying(state_.newest_client.gateway));
+      status.set_newest_reader_number(state_.newest_client.number);
     }
     status.set_has_unlisted_readers(may_be_reader(state_.unlisted_client_number));
     status.set_is_reader_list_full(reader_list_.size() == kMaxReaderListSize);

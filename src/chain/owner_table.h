@@ -87,8 +87,6 @@ class OwnerTable {
   [[nodiscard]] bool has_applied(const RecordTag& tag) const;
   // Returns kOk if the write may be appended next.
   [[nodiscard]] ReplyStatus check_writer(const WriteRequest& request) const;
-  // Returns whether the status would change if a client were opened on `gateway`.
-  [[nodiscard]] bool is_new_reader_gateway(NodeId gateway) const;
   void fill_status(proto::ReplicaStatus& status) const;
 
   // The remaining functions require that the sessions have ended.

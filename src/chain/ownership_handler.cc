@@ -120,12 +120,9 @@ template <typename Tag>
 void OwnershipHandler::append_tag(const Tag& tag) {
   Record record;
   set_tag(record, tag);
-  // The config service learns from the status who owns the volume, and where it is read.
-  const bool is_reported = tag.kind == RecordKind::kOpenClient
-                               ? table_.is_new_reader_gateway(get_tag<OwnerTag>(record).gateway)
-                               : tag.kind != RecordKind::kBarrier;
   append(std::move(record));
-  if (is_reported) {
+  // The config service learns from the status who owns the volume, and where it is read.
+  if (tag.kind != RecordKind::kBarrier) {
     replicator_.wait_for_commit(log_.get_last_index(),
                                 [this] { context_.host.report_status(position_.volume); });
   }
@@ -141,7 +138,8 @@ bool OwnershipHandler::try_end_sessions() {
 void OwnershipHandler::release_ended_owner() {
   if (const OwnerTable::State& state = table_.get_state(); state.owner.number != 0) {
     monitor_.record_wait(state, context_.loop.get_time());
-    monitor_.should_release(state.owner_never_expires != 0) ? release_owner() : query_owner();
+    // A silent owner may still run, and would read the reverted data without an error.
+    monitor_.should_release(/*never_expires=*/true) ? release_owner() : query_owner();
   }
 }
 

@@ -493,11 +493,11 @@ TEST_F(ConfigServiceTest, GatewayThatReachesOnlyFollowersGetsItsChainRepaired) {
   EXPECT_LT(run_load(1s), 5s);
 }
 
-TEST_F(ConfigServiceTest, CreationBeyondTheStoresReplicaLimitIsRefused) {
+TEST_F(ConfigServiceTest, CreationBeyondTheStoresReplicaLimitReportsItsPartialEffect) {
   const auto result =
       execute_request("create_volume { name: 'bulk' size_bytes: 4096 count: 50000 }");
   ASSERT_FALSE(result.has_value());
-  EXPECT_EQ(result.error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(result.error().code, ErrorCode::kOutcomeUnknown);
   EXPECT_THAT(result.error().message, HasSubstr("after creating"));
   wait_until_healthy(cluster_);
   ASSERT_TRUE(execute_request("delete_volume { name: 'bulk' count: 50000 }").has_value());

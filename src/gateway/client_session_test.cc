@@ -240,6 +240,22 @@ TEST_F(ClientSessionTest, HandoverGoesToTheNewestClientAndIsSavedBeforeItsReply)
   EXPECT_EQ(take_ownership_request(OwnershipRequest::ACQUIRE).handover_index(), handover_index);
 }
 
+TEST_F(ClientSessionTest, HandoverIsRefusedIfTheOwnerHasChangedSinceTheCommand) {
+  const auto target = attach_volume();
+  proto::Handover request;
+  request.set_volume_id(kVolume);
+  request.set_owner_version(commit_index_ + 100);
+  deliver_protobuf(kFirstReplica, MessageType::kHandover, request);
+  reply_to(take_ownership_request(OwnershipRequest::QUERY));
+  run_for(1ms);
+  EXPECT_TRUE(get_only_request(take_handover_replies()).has_owner_changed());
+
+  write_blocks(*target, 1);
+  reply_to(take_ownership_request(OwnershipRequest::ACCESS));
+  run_for(1ms);
+  EXPECT_EQ(take_ownership_request(OwnershipRequest::ACQUIRE).handover_index(), 0);
+}
+
 TEST_F(ClientSessionTest, HandoverWaitsForUnansweredWrites) {
   const auto attachment = attach_as_owner();
   write_blocks(*attachment, 1);

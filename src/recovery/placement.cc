@@ -128,7 +128,10 @@ bool Placement::is_eligible(const Server& server, const PlacementRequest& reques
 }
 
 bool Placement::is_admissible(const Server& server, const PlacementRequest& request) const {
-  if (!server.accepts_new_replicas() || std::ranges::count(request.peers, server.index) > 0 ||
+  const bool is_available = request.is_last_resort ? server.is_up() && !server.view.is_draining &&
+                                                         !server.view.is_in_maintenance
+                                                   : server.accepts_new_replicas();
+  if (!is_available || std::ranges::count(request.peers, server.index) > 0 ||
       std::ranges::count(request.excluded, server.view.id) > 0) {
     return false;
   }

@@ -31,6 +31,7 @@ struct PlacementRequest {
   std::uint64_t floor_percent = kNewCopyFloorPercent;
   bool is_backfilled = false;      // It then replaces the blocks of a replica that the server has.
   bool is_empty_at_first = false;  // A new volume or a temporary member.
+  bool is_last_resort = false;     // Guests wait, so a server that is held down is admissible.
   std::function<bool(const Server&)> filter;  // If set, must accept the server.
 };
 

@@ -69,9 +69,14 @@ bool is_available_holder(const Zone& zone, const Replica& replica) {
 }
 
 // Whether `replica` is retained and its server can take part in a chain change.
-bool is_joinable(const Zone& zone, const Volume& volume, const Replica& replica) {
+bool can_take_writes(const Zone& zone, const Volume& volume, const Replica& replica) {
   return is_present_holder(zone, replica) && !zone.is_at_gap_limit(volume, replica) &&
-         !volume.is_preserved(replica) && !zone.get_server(replica.server).view.is_held_down;
+         !volume.is_preserved(replica);
+}
+
+bool is_joinable(const Zone& zone, const Volume& volume, const Replica& replica) {
+  return can_take_writes(zone, volume, replica) &&
+         !zone.get_server(replica.server).view.is_held_down;
 }
 
 bool can_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
@@ -347,19 +352,22 @@ void require_verification(const Zone& zone, const Volume& volume, VolumePlan& pl
 
 // Returns a server with space for `demand` as a last resort for a second member, or null.
 // Waiting I/O goes before the space that copies have yet to reserve, and a replica that has no
-// space to catch up, or whose copy has kept failing, may still take new writes.
+// space to catch up, or whose copy has kept failing, may still take new writes. So may a server
+// that is held down.
 const Server* find_last_resort_server(const Zone& zone, const Placement& placement,
                                       const PlacementRequest& request, const SpaceDemand& demand) {
   const auto get_rank = [&](const Server& server) {
     const Replica* replica = request.volume->find_replica(server.index);
     return std::tuple(!has_space_for_write(*request.volume, server, demand),
+                      server.view.is_held_down,
                       replica != nullptr && zone.now < replica->exclusion_end,
                       placement.count_conflicts(server, request.peers), ~get_free_bytes(server));
   };
   const Server* best_server = nullptr;
   for (const Server& server : zone.get_servers()) {
     const Replica* replica = request.volume->find_replica(server.index);
-    const bool can_return = replica != nullptr && is_joinable(zone, *request.volume, *replica) &&
+    const bool can_return = replica != nullptr &&
+                            can_take_writes(zone, *request.volume, *replica) &&
                             std::ranges::count(request.peers, server.index) == 0 &&
                             std::ranges::count(request.excluded, server.view.id) == 0;
     if ((can_return || placement.is_admissible(server, request)) &&
@@ -536,6 +544,7 @@ Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placem
     chain.push_back({zone.get_server(server).view.id, !is_new_volume});
   }
   if (may_add && !is_new_volume && chain.size() < kMinMemberCount) {
+    request.is_last_resort = true;
     if (const Server* server = find_last_resort_server(zone, placement, request, demand)) {
       count_probe("recovery.last_resort_member");
       chain.push_back({server->view.id, true});

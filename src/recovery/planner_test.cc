@@ -363,6 +363,18 @@ TEST_F(PlannerTest, FormsAChainForReadsWhenEveryOtherServerIsFull) {
               ElementsAre(make_member(1), make_member(3, true)));
 }
 
+TEST_F(PlannerTest, HeldDownServerIsTheLastResortForASecondMember) {
+  add_member(1);
+  set_server(2, false);
+  set_server(3, true, 0, false, /*is_held_down=*/true);
+  set_server(4, false);
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}).value(),
+              ElementsAre(make_member(1), make_member(5, true)));
+  set_server(5, false);
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}).value(),
+              ElementsAre(make_member(1), make_member(3, true)));
+}
+
 TEST_F(PlannerTest, WaitingWritesGoBeforeTheSpaceThatACopyIsExpectedToNeed) {
   add_member(1);
   add_member(2);

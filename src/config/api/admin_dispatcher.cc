@@ -13,7 +13,10 @@
 #include "config/api/revocation_delivery.h"
 #include "config/api/revocation_guard.h"
 #include "config/api/server_skip.h"
+#include "config/api/volume_deletion.h"
+#include "config/api/volume_handover.h"
 #include "config/api/volume_renaming.h"
+#include "config/api/volume_resumption.h"
 #include "config/catalog/tokens.h"
 #include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
@@ -41,9 +44,7 @@ Creation add_request_id(const admin::Request& request, Creation creation) {
 
 void AdminDispatcher::abort_requests() {
   for (PendingRequest& request : std::exchange(requests_, {})) {
-    request.callback(make_error(ErrorCode::kTimeout,
-                                "{} lost the leadership; the request may have taken effect",
-                                zone_.options.self));
+    request.callback(make_error(ErrorCode::kTimeout, "{} lost the leadership", zone_.options.self));
   }
 }
 
@@ -62,8 +63,9 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
                       : context_.chains.start_write_position_query(request.get_write_position()),
                   std::move(callback));
   } else {
-    const auto start_operation = [this](const admin::Request& change) {
-      Result<AdminOperation> operation = start_change(change);
+    const auto start_operation = [this](const admin::Request& change,
+                                        const SharedProgress& progress) {
+      Result<AdminOperation> operation = start_change(change, progress);
       return operation ? std::move(*operation)
                        : make_finished_operation(std::unexpected(operation.error()));
     };
@@ -125,41 +127,44 @@ Status AdminDispatcher::admit_change() {
   return {};
 }
 
-Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
+Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request,
+                                                     const SharedProgress& progress) {
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
-      return start_volume_creation(context_, add_request_id(request, request.create_volume()));
+      return start_volume_creation(context_, add_request_id(request, request.create_volume()),
+                                   progress);
     case admin::Request::kCloneVolume:
-      return start_volume_cloning(context_, add_request_id(request, request.clone_volume()));
+      return start_volume_cloning(context_, add_request_id(request, request.clone_volume()),
+                                  progress);
     case admin::Request::kCreateSnapshot:
-      return start_snapshot_creation(context_, add_request_id(request, request.create_snapshot()));
+      return start_snapshot_creation(context_, add_request_id(request, request.create_snapshot()),
+                                     progress);
     case admin::Request::kDeleteSnapshot:
-      return start_snapshot_deletion(context_, request.delete_snapshot());
+      return start_snapshot_deletion(context_, request.delete_snapshot(), progress);
     case admin::Request::kRevertSnapshot:
-      return start_snapshot_revert(context_, request.revert_snapshot());
+      return start_snapshot_revert(context_, request.revert_snapshot(), progress);
     case admin::Request::kUpdateVolume:
-      return start_volume_update(context_, request.update_volume());
+      return start_volume_update(context_, request.update_volume(), progress);
     case admin::Request::kDeleteVolume:
-      return start_volume_deletion(context_, request.delete_volume());
+      return start_volume_deletion(context_, request.delete_volume(), progress);
     case admin::Request::kRenameVolume:
-      return start_volume_renaming(context_, request.rename_volume());
+      return start_volume_renaming(context_, request.rename_volume(), progress);
     case admin::Request::kHandOverVolume:
-      return start_volume_handover(context_, request.hand_over_volume());
+      return start_volume_handover(context_, request.hand_over_volume(), progress);
     case admin::Request::kAttachVolume:
-      return start_volume_attachment(context_, request.attach_volume());
+      return start_volume_attachment(context_, request.attach_volume(), progress);
     case admin::Request::kCreateNvmeExport:
       return start_nvme_export_creation(context_, request.create_nvme_export());
     case admin::Request::kDeleteNvmeExport:
-      return start_nvme_export_deletion(context_, request.delete_nvme_export());
+      return start_nvme_export_deletion(context_, request.delete_nvme_export(), progress);
     case admin::Request::kConfirmWitness:
-      return confirm_witness(context_, request.confirm_witness());
+      return confirm_witness(context_, request.confirm_witness(), progress);
     case admin::Request::kSalvageVolume:
-      return context_.chains.start_salvage(request.salvage_volume());
+      return start_volume_salvage(context_, request.salvage_volume(), progress);
     case admin::Request::kRevokeCredential:
       return start_revocation(context_, request.revoke_credential());
     case admin::Request::kDeleteTenant:
-      return wait_for_tenant_revocations(context_, request.delete_tenant().name(),
-                                         apply_change(request));
+      return start_tenant_deletion(context_, request.delete_tenant(), progress);
     default:
       return make_finished_operation(apply_change(request));
   }
@@ -185,8 +190,6 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return set_maintenance(context_, request.set_maintenance());
     case admin::Request::kSetTenant:
       return set_tenant(context_.catalog, request.set_tenant());
-    case admin::Request::kDeleteTenant:
-      return delete_tenant(context_.catalog, request.delete_tenant());
     case admin::Request::kAddCredential:
       return add_credential(context_.catalog, request.add_credential());
     case admin::Request::kResumeCredentials:

@@ -31,7 +31,8 @@ class AdminDispatcher {
   };
 
   Status admit_change();
-  Result<AdminOperation> start_change(const admin::Request& request);
+  Result<AdminOperation> start_change(const admin::Request& request,
+                                      const SharedProgress& progress);
   AdminResult apply_change(const admin::Request& request);
   void poll_request(std::list<PendingRequest>::iterator request);
   void poll_requests();

@@ -151,7 +151,7 @@ Result<AdminOperation> start_nvme_export_creation(const AdminContext& context,
   CATENA_RETURN_IF_ERROR(validate_name("host", request.host()));
   CATENA_RETURN_IF_ERROR(validate_host_nqn(request.host_nqn()));
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                          find_named_volume(context.zone.chains, request.name()));
+                          find_visible_volume(context.zone, request.name()));
   if (request.snapshot().empty()) {
     return make_finished_operation(
         find_or_add_export(context, volume->record.volume().spec(), request, 0));
@@ -165,17 +165,22 @@ Result<AdminOperation> start_nvme_export_creation(const AdminContext& context,
 }
 
 Result<AdminOperation> start_nvme_export_deletion(const AdminContext& context,
-                                                  const admin::DeleteNvmeExportRequest& request) {
+                                                  const admin::DeleteNvmeExportRequest& request,
+                                                  const SharedProgress& progress) {
   const ZoneView& zone = context.zone;
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                          find_named_volume(zone.chains, request.name()));
-  if (const proto::NvmeExport* entry = find_host_export(volume->record.volume().spec(), request)) {
-    change_exports(context.catalog, volume->id, [&](proto::NvmeExportTable& table) {
-      auto& exports = *table.mutable_exports();
-      exports.erase(std::ranges::find(exports, entry->number(), &proto::NvmeExport::number));
-    });
+  if (!progress->has_effect()) {
+    CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                            find_named_volume(zone.chains, request.name()));
+    if (const proto::NvmeExport* entry =
+            find_host_export(volume->record.volume().spec(), request)) {
+      change_exports(context.catalog, volume->id, [&](proto::NvmeExportTable& table) {
+        auto& exports = *table.mutable_exports();
+        exports.erase(std::ranges::find(exports, entry->number(), &proto::NvmeExport::number));
+      });
+    }
+    progress->record_effect(volume->id);
   }
-  return [&context, &zone, id = volume->id,
+  return [&context, &zone, id = progress->get_volume_id(),
           start_time = zone.get_time()]() -> std::optional<AdminResult> {
     const VolumeState* current = zone.find_volume(id);
     if (current == nullptr || current->record.volume().is_deleted() ||

@@ -70,6 +70,29 @@ Status check_no_missed_replica(const ServerState& server) {
   return {};
 }
 
+// Neither an unrecorded successor nor a preserved replica counts as a copy of its volume.
+Status check_uncounted_writes(const ZoneView& zone, NodeId server, bool accepts_loss) {
+  const auto get_name = [&](VolumeId id) {
+    return zone.get_volume(id).record.volume().spec().name();
+  };
+  if (const std::vector<VolumeId> ids = list_dependent_successors(zone.chains, server);
+      !ids.empty() && !accepts_loss) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the chain of volume {} may have continued on {}, so removing it may give up "
+                      "writes; start it with its disk, or use --accept-loss",
+                      quote_text(get_name(ids.front())), server);
+  }
+  for (const VolumeId id : zone.scheduler.list_volumes_with_preserved_replica()) {
+    if (std::ranges::count(zone.scheduler.list_preserved_replicas(id), server) != 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{0} preserves the only copy of writes of volume {1}; see `catena volume "
+                        "explain {1}`, or use --force to give them up",
+                        server, get_name(id));
+    }
+  }
+  return {};
+}
+
 // Lets the volumes that wait only for `server` continue from their other members.
 Status confirm_unproven_volumes(const AdminContext& context, const ServerState& server,
                                 bool accepts_loss) {
@@ -185,6 +208,7 @@ AdminResult remove_server(const AdminContext& context, const admin::RemoveServer
   }
   if (!request.force() && server->record.mode() != proto::ServerRecord::REMOVED) {
     CATENA_RETURN_IF_ERROR(check_no_missed_replica(*server));
+    CATENA_RETURN_IF_ERROR(check_uncounted_writes(zone, server->id, request.accept_loss()));
   }
   CATENA_RETURN_IF_ERROR(confirm_unproven_volumes(context, *server, request.accept_loss()));
   context.health.discard_registration(server->id);

@@ -24,16 +24,15 @@ constexpr Duration kRevertRetryDelay = 100ms;
 
 using Report = proto::SnapshotReport;
 using Finisher = std::move_only_function<std::optional<AdminResult>(const TableJobs::Job&)>;
+using ChangePlanner = std::move_only_function<TableJobs::Plan(const Report&, admin::Response&)>;
+using RefusalDescriber = std::move_only_function<Error(const Report&, const Error&)>;
 
 Result<const VolumeState*> find_source_volume(const ZoneView& zone, const std::string& name) {
   if (!zone.catalog.is_format_3_enabled()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "snapshots need every node to be upgraded; see `catena status`");
   }
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone.chains, name));
-  if (volume->record.volume().spec().is_hidden()) {
-    return make_error(ErrorCode::kNotFound, "volume {} is deleted", quote_text(name));
-  }
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_visible_volume(zone, name));
   if (is_incomplete_name(name)) {
     return make_error(ErrorCode::kFailedPrecondition, "volume {} is still being imported",
                       quote_text(name));
@@ -102,41 +101,82 @@ AdminOperation run_job(const AdminContext& context, const VolumeState& volume,
         }
         return planner(report);
       });
-  return [&zone = context.zone, job = std::move(job), finish = std::move(finish),
-          name = volume.record.volume().spec().name(),
-          deadline =
-              context.zone.get_time() + kChainTimeout]() mutable -> std::optional<AdminResult> {
-    if (job->result) {
-      return finish(*job);
-    }
-    if (zone.get_time() < deadline) {
+  return
+      [&zone = context.zone, job = std::move(job), finish = std::move(finish),
+       name = volume.record.volume().spec().name(),
+       deadline = context.zone.get_time() + kChainTimeout]() mutable -> std::optional<AdminResult> {
+        if (job->result) {
+          return finish(*job);
+        }
+        if (zone.get_time() < deadline) {
+          return std::nullopt;
+        }
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "the chain of volume {0} does not answer; see `catena volume explain {0}`", name);
+      };
+}
+
+// Returns the response to a request whose change `report` shows.
+admin::Response describe_effect(const Catalog& catalog, const RequestProgress& progress,
+                                const Report& report) {
+  admin::Response response = progress.get_state().response();
+  const auto& snapshots = report.table().snapshots();
+  if (const auto created =
+          std::ranges::find(snapshots, response.snapshot().id(), &proto::Snapshot::id);
+      created != snapshots.end()) {
+    *response.mutable_snapshot() =
+        describe_snapshot(catalog, report, static_cast<int>(created - snapshots.begin()));
+  }
+  return response;
+}
+
+// Runs `planner`, which fills in the response, until the chain has applied one visible change of
+// this request, in any attempt. `describe_refusal` may rephrase an error of the head.
+AdminOperation run_change(const AdminContext& context, const VolumeState& volume,
+                          const SharedProgress& progress, ChangePlanner planner,
+                          RefusalDescriber describe_refusal = nullptr) {
+  const auto response = std::make_shared<admin::Response>();
+  auto plan_change = [&catalog = context.catalog, progress, response, planner = std::move(planner)](
+                         const Report& report) mutable -> TableJobs::Plan {
+    progress->resolve_table_changes(report.volume_id(), report.table());
+    if (progress->has_effect()) {
+      *response = describe_effect(catalog, *progress, report);
       return std::nullopt;
     }
-    const bool has_sent_change = job->has_sent_change;
-    return make_error(has_sent_change ? ErrorCode::kTimeout : ErrorCode::kFailedPrecondition,
-                      "the chain of volume {0} does not answer{1}; see `catena volume explain {0}`",
-                      name, has_sent_change ? ", and may have applied the change" : "");
+    TableJobs::Plan plan = planner(report, *response);
+    if (plan && *plan) {
+      progress->record_table_change(report.volume_id(), (*plan)->change(), report.table(),
+                                    *response);
+    }
+    return plan;
+  };
+  auto finish = [progress, response, describe_refusal = std::move(describe_refusal)](
+                    const TableJobs::Job& job) mutable -> AdminResult {
+    const Status& result = job.result.value();
+    if (!result && result.error().message == job.report.error_message()) {
+      progress->resolve_table_change(job.report.table());
+      return std::unexpected(describe_refusal ? describe_refusal(job.report, result.error())
+                                              : result.error());
+    }
+    CATENA_RETURN_IF_ERROR(result);
+    return *response;
+  };
+  return [progress, operation = run_job(context, volume, std::move(plan_change),
+                                        std::move(finish))]() mutable {
+    std::optional<AdminResult> result = operation();
+    // A repetition learns the outcome once the chain answers.
+    if (result && !*result && result->error().code == ErrorCode::kFailedPrecondition &&
+        progress->may_have_effect()) {
+      result->error().code = ErrorCode::kTimeout;
+    }
+    return result;
   };
 }
 
-// `planner` fills in the response.
-AdminOperation run_job(
-    const AdminContext& context, const VolumeState& volume,
-    std::move_only_function<TableJobs::Plan(const Report&, admin::Response&)> planner) {
-  const auto response = std::make_shared<admin::Response>();
-  return run_job(
-      context, volume,
-      [response, planner = std::move(planner)](const Report& report) mutable {
-        return planner(report, *response);
-      },
-      [response](const TableJobs::Job& job) -> AdminResult {
-        CATENA_RETURN_IF_ERROR(job.result.value());
-        return *response;
-      });
-}
-
 TableJobs::Plan plan_creation(const AdminContext& context,
-                              const admin::CreateSnapshotRequest& request, const Report& report) {
+                              const admin::CreateSnapshotRequest& request, const Report& report,
+                              admin::Response& response) {
   const VolumeState& volume = context.zone.get_volume(report.volume_id());
   const proto::VolumeSpec& spec = volume.record.volume().spec();
   const std::uint64_t used_bytes = get_used_bytes(volume);
@@ -152,6 +192,10 @@ TableJobs::Plan plan_creation(const AdminContext& context,
   snapshot.set_size_bytes(spec.size_bytes());
   snapshot.set_creation_time_ns(from_seconds(context.zone.options.get_unix_time()).count());
   snapshot.set_request_id(request.request_id() != 0 ? request.request_id() : snapshot.id());
+  Report expected;
+  expected.set_volume_id(volume.id);
+  *expected.mutable_table()->add_snapshots() = snapshot;
+  *response.mutable_snapshot() = describe_snapshot(context.catalog, expected, 0);
   return creation;
 }
 
@@ -183,70 +227,51 @@ Result<std::vector<std::string>> list_later_snapshots(const AdminContext& contex
   return names;
 }
 
-// Plans one attempt of a revert, and fills in its response.
-class RevertPlanner {
- public:
-  RevertPlanner(const AdminContext& context, admin::RevertSnapshotRequest request,
-                std::shared_ptr<admin::Response> response)
-      : context_(context), request_(std::move(request)), response_(std::move(response)) {}
-
-  TableJobs::Plan operator()(const Report& report) {
-    CATENA_ASSIGN_OR_RETURN(const proto::Snapshot* target,
-                            find_intact_snapshot(context_.catalog, report, request_));
-    const auto& discarded = report.table().discarded_versions();
-    if (table_index_ && !discarded.empty() && discarded.rbegin()->end() > *table_index_ + 1 &&
-        discarded.rbegin()->begin() == target->index() + 1) {
-      return std::nullopt;
-    }
-    CATENA_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                            list_later_snapshots(context_, request_, report, *target));
-    response_->mutable_reverted()->mutable_deleted_snapshots()->Assign(names.begin(), names.end());
-    proto::SnapshotRequest revert;
-    const auto& snapshots = report.table().snapshots();
-    // The table refuses to discard a hidden snapshot, even one that only awaits its removal.
-    if (const auto hidden = std::ranges::find_if(snapshots,
-                                                 [&](const proto::Snapshot& snapshot) {
-                                                   return snapshot.is_hidden() &&
-                                                          snapshot.index() > target->index();
-                                                 });
-        hidden != snapshots.end()) {
-      revert.mutable_change()->set_delete_id(hidden->id());
-      return revert;
-    }
-    table_index_ = report.table().index();
-    revert.mutable_change()->set_revert_id(target->id());
-    revert.set_owner_version(report.owner_version());
+TableJobs::Plan plan_revert(const AdminContext& context,
+                            const admin::RevertSnapshotRequest& request, const Report& report,
+                            admin::Response& response) {
+  CATENA_ASSIGN_OR_RETURN(const proto::Snapshot* target,
+                          find_intact_snapshot(context.catalog, report, request));
+  CATENA_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                          list_later_snapshots(context, request, report, *target));
+  response.mutable_reverted()->mutable_deleted_snapshots()->Assign(names.begin(), names.end());
+  proto::SnapshotRequest revert;
+  const auto& snapshots = report.table().snapshots();
+  // The table refuses to discard a hidden snapshot, even one that only awaits its removal.
+  if (const auto hidden = std::ranges::find_if(snapshots,
+                                               [&](const proto::Snapshot& snapshot) {
+                                                 return snapshot.is_hidden() &&
+                                                        snapshot.index() > target->index();
+                                               });
+      hidden != snapshots.end()) {
+    revert.mutable_change()->set_delete_id(hidden->id());
     return revert;
   }
-
- private:
-  const AdminContext& context_;
-  admin::RevertSnapshotRequest request_;
-  std::shared_ptr<admin::Response> response_;
-  std::optional<std::uint64_t> table_index_;  // Before the revert, once that is sent.
-};
+  revert.mutable_change()->set_revert_id(target->id());
+  revert.set_owner_version(report.owner_version());
+  return revert;
+}
 
 AdminOperation attempt_revert(const AdminContext& context, const VolumeState& volume,
                               const admin::RevertSnapshotRequest& request,
+                              const SharedProgress& progress,
                               const std::shared_ptr<bool>& is_owned) {
-  const auto response = std::make_shared<admin::Response>();
-  const auto finish = [&zone = context.zone, response, is_owned,
-                       name = request.name()](const TableJobs::Job& job) -> AdminResult {
-    const Status& result = job.result.value();
-    const Report& report = job.report;
-    *is_owned = !result && result.error().message == report.error_message() &&
-                result.error().code == ErrorCode::kFailedPrecondition;
-    if (*is_owned && report.has_owner()) {
-      const NodeId gateway{report.owner().gateway()};
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "volume {} is owned by {} on {}; stop that client before the revert",
-                        quote_text(name), describe_process(report.owner().process_id()),
-                        describe_gateway(gateway, zone.gateways.find_host(gateway)));
+  const auto describe_refusal = [&zone = context.zone, is_owned, name = request.name()](
+                                    const Report& report, const Error& error) -> Error {
+    *is_owned = error.code == ErrorCode::kFailedPrecondition;
+    if (!*is_owned || !report.has_owner()) {
+      return error;
     }
-    CATENA_RETURN_IF_ERROR(result);
-    return *response;
+    const NodeId gateway{report.owner().gateway()};
+    return {
+        error.code,
+        fmt::format("volume {} is owned by {} on {}; stop that client before the revert, or if "
+                    "its host is down, run `catena volume attach {} GATEWAY` with another gateway",
+                    quote_text(name), describe_process(report.owner().process_id()),
+                    describe_gateway(gateway, zone.gateways.find_host(gateway)), name)};
   };
-  return run_job(context, volume, RevertPlanner(context, request, response), finish);
+  return run_change(context, volume, progress,
+                    std::bind_front(plan_revert, std::cref(context), request), describe_refusal);
 }
 
 admin::CreateVolumeRequest make_creation_request(const admin::CloneVolumeRequest& request,
@@ -286,22 +311,21 @@ Status check_clone_depth(const Catalog& catalog, const proto::VolumeSpec& source
 }  // namespace
 
 Result<AdminOperation> start_snapshot_creation(const AdminContext& context,
-                                               const admin::CreateSnapshotRequest& request) {
+                                               const admin::CreateSnapshotRequest& request,
+                                               const SharedProgress& progress) {
+  if (progress->has_effect()) {
+    return make_finished_operation(progress->get_state().response());
+  }
   CATENA_RETURN_IF_ERROR(validate_name("snapshot", request.snapshot()));
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
                           find_source_volume(context.zone, request.name()));
-  return run_job(
-      context, *volume,
-      [&context, request = request](const Report& report,
-                                    admin::Response& response) mutable -> TableJobs::Plan {
+  return run_change(
+      context, *volume, progress,
+      [&context, request](const Report& report, admin::Response& response) -> TableJobs::Plan {
         const auto& snapshots = report.table().snapshots();
         const auto existing = find_snapshot(report, request.name(), request.snapshot(), 0);
         if (!existing) {
-          TableJobs::Plan plan = plan_creation(context, request, report);
-          if (plan) {
-            request.set_request_id(plan->value().change().create().request_id());
-          }
-          return plan;
+          return plan_creation(context, request, report, response);
         }
         if ((*existing)->request_id() != request.request_id()) {
           return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists",
@@ -320,37 +344,43 @@ AdminOperation start_snapshot_listing(const AdminContext& context,
   if (!volume) {
     return make_finished_operation(std::unexpected(volume.error()));
   }
-  return run_job(context, **volume,
-                 [&context](const Report& report, admin::Response& response) -> TableJobs::Plan {
-                   admin::SnapshotList& list = *response.mutable_snapshot_list();
-                   const auto losses =
-                       list_snapshot_losses(context.catalog.committed, report.volume_id());
-                   list.set_warning(fmt::format("{}", fmt::join(losses, "; ")));
-                   for (int index = 0; index < report.table().snapshots_size(); ++index) {
-                     if (!report.table().snapshots(index).is_hidden()) {
-                       *list.add_snapshots() = describe_snapshot(context.catalog, report, index);
-                     }
-                   }
-                   return std::nullopt;
+  const auto response = std::make_shared<admin::Response>();
+  const auto list_snapshots = [&context, response](const Report& report) -> TableJobs::Plan {
+    admin::SnapshotList& list = *response->mutable_snapshot_list();
+    const auto losses = list_snapshot_losses(context.catalog.committed, report.volume_id());
+    list.set_warning(fmt::format("{}", fmt::join(losses, "; ")));
+    for (int index = 0; index < report.table().snapshots_size(); ++index) {
+      if (!report.table().snapshots(index).is_hidden()) {
+        *list.add_snapshots() = describe_snapshot(context.catalog, report, index);
+      }
+    }
+    return std::nullopt;
+  };
+  return run_job(context, **volume, list_snapshots,
+                 [response](const TableJobs::Job& job) -> AdminResult {
+                   CATENA_RETURN_IF_ERROR(job.result.value());
+                   return *response;
                  });
 }
 
 Result<AdminOperation> start_snapshot_deletion(const AdminContext& context,
-                                               const admin::DeleteSnapshotRequest& request) {
+                                               const admin::DeleteSnapshotRequest& request,
+                                               const SharedProgress& progress) {
+  if (progress->has_effect()) {
+    return make_finished_operation(progress->get_state().response());
+  }
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
                           find_source_volume(context.zone, request.name()));
-  return run_job(
-      context, *volume,
-      [&context, request = request](const Report& report,
-                                    admin::Response& response) mutable -> TableJobs::Plan {
+  return run_change(
+      context, *volume, progress,
+      [&context, request](const Report& report, admin::Response& response) -> TableJobs::Plan {
+        response = make_empty_response();
         const auto snapshot =
             find_snapshot(report, request.name(), request.snapshot(), request.snapshot_id());
         if (!snapshot) {
-          response = make_empty_response();
           return request.snapshot_id() != 0 ? TableJobs::Plan() : std::unexpected(snapshot.error());
         }
         const std::uint64_t id = (*snapshot)->id();
-        request.set_snapshot_id(id);
         proto::SnapshotRequest deletion;
         if (context.snapshots.is_removable(report.volume_id(), id)) {
           deletion.mutable_change()->set_delete_id(id);
@@ -362,8 +392,12 @@ Result<AdminOperation> start_snapshot_deletion(const AdminContext& context,
 }
 
 Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
-                                             const admin::RevertSnapshotRequest& request) {
+                                             const admin::RevertSnapshotRequest& request,
+                                             const SharedProgress& progress) {
   const ZoneView& zone = context.zone;
+  if (progress->has_effect()) {
+    return make_finished_operation(progress->get_state().response());
+  }
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_source_volume(zone, request.name()));
   if (volume->record.volume().spec().is_read_only()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -371,7 +405,7 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
                       request.name());
   }
   return
-      [&context, &zone, request, id = volume->id, is_owned = std::make_shared<bool>(),
+      [&context, &zone, request, progress, id = volume->id, is_owned = std::make_shared<bool>(),
        attempt = AdminOperation(), retry_time = zone.get_time(),
        deadline = zone.get_time() + kOwnerReleaseTimeout]() mutable -> std::optional<AdminResult> {
         if (!attempt) {
@@ -383,7 +417,7 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
             return std::nullopt;
           }
           *is_owned = false;
-          attempt = attempt_revert(context, *current, request, is_owned);
+          attempt = attempt_revert(context, *current, request, progress, is_owned);
         }
         std::optional<AdminResult> result = attempt();
         if (result && *is_owned && zone.get_time() < deadline) {
@@ -396,7 +430,8 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
 }
 
 Result<AdminOperation> start_volume_cloning(const AdminContext& context,
-                                            const admin::CloneVolumeRequest& request) {
+                                            const admin::CloneVolumeRequest& request,
+                                            const SharedProgress& progress) {
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
                           find_source_volume(context.zone, request.name()));
   struct Cloning {
@@ -404,7 +439,8 @@ Result<AdminOperation> start_volume_cloning(const AdminContext& context,
     AdminOperation create_volumes;
   };
   const auto cloning = std::make_shared<Cloning>();
-  const auto plan = [&context, request, cloning](const Report& report) -> TableJobs::Plan {
+  const auto plan = [&context, request, progress,
+                     cloning](const Report& report) -> TableJobs::Plan {
     CATENA_ASSIGN_OR_RETURN(const proto::Snapshot* snapshot,
                             find_intact_snapshot(context.catalog, report, request));
     const proto::VolumeSpec& source =
@@ -423,7 +459,7 @@ Result<AdminOperation> start_volume_cloning(const AdminContext& context,
     parent.set_size_bytes(snapshot->size_bytes());
     parent.set_name(format_snapshot_name(source.name(), snapshot->name()));
     CATENA_ASSIGN_OR_RETURN(cloning->create_volumes,
-                            start_volume_creation(context, std::move(creation), parent));
+                            start_volume_creation(context, std::move(creation), progress, parent));
     cloning->pin = context.snapshots.pin_snapshot(source.id(), snapshot->id());
     return std::nullopt;
   };

@@ -10,62 +10,18 @@
 #include "config/api/admin_tenants.h"
 #include "config/api/admin_tokens.h"
 #include "config/api/incomplete_volumes.h"
-#include "config/chains/attachments.h"
-#include "config/chains/chain_planner.h"
-#include "config/chains/rebuild_blocker.h"
-#include "config/chains/rollback_policy.h"
+#include "config/api/name_range.h"
 #include "config/chains/volume_controller.h"
-#include "config/chains/witness_wait.h"
 #include "config/common/volume_labels.h"
 #include "config/rebuild/missed_specs.h"
-#include "config/snapshots/snapshot_catalog.h"
 #include "config/status/admin_reports.h"
 #include "config/status/size_warning.h"
-#include "wire/rollback.h"
 
 namespace catena::config {
 namespace {
 
-constexpr std::uint64_t kMaxVolumesPerRequest = 100'000;
-// Bounds the work of one step, and the commits that an urgent chain change may wait behind.
-constexpr std::size_t kMaxVolumesInProgress = 4096;
-constexpr Duration kProgressTimeout = 8s;
 // A longer creation is answered with kTimeout, and continues when the client repeats it.
 constexpr Duration kAttemptTimeout = 10s;
-constexpr Duration kGatewayDiscoveryTime = 2s;  // After its start or an election.
-
-// The names that a request with `name` and `count` refers to.
-struct NameRange {
-  std::string name;
-  std::uint64_t count = 0;
-
-  [[nodiscard]] std::uint64_t get_size() const { return std::max<std::uint64_t>(count, 1); }
-  [[nodiscard]] std::string get_name(std::uint64_t index) const {
-    return count == 0 ? name : fmt::format("{}{}", name, index);
-  }
-};
-
-Result<NameRange> make_name_range(const std::string& name, std::uint64_t count) {
-  if (count > kMaxVolumesPerRequest) {
-    return make_error(ErrorCode::kInvalidArgument, "count={} exceeds the limit of {}", count,
-                      kMaxVolumesPerRequest);
-  }
-  if (name.empty() && count != 0) {
-    return std::unexpected(validate_name("volume", name).error());
-  }
-  return NameRange{name, count};
-}
-
-std::vector<VolumeId> list_named_volumes(const Catalog& catalog, const NameRange& names) {
-  std::vector<VolumeId> ids;
-  for (std::uint64_t index = 0; index < names.get_size(); ++index) {
-    if (const auto named = catalog.get_volume_names().find(names.get_name(index));
-        named != catalog.get_volume_names().end()) {
-      ids.push_back(named->second);
-    }
-  }
-  return ids;
-}
 
 Status validate_size(std::uint64_t size_bytes) {
   if (size_bytes == 0 || size_bytes % kSectorSize != 0 || size_bytes > kMaxVolumeSize) {
@@ -80,17 +36,18 @@ Status validate_size(std::uint64_t size_bytes) {
 class VolumeCreation {
  public:
   VolumeCreation(const AdminContext& context, admin::CreateVolumeRequest request, NameRange names,
-                 std::optional<proto::VolumeParent> parent)
+                 std::optional<proto::VolumeParent> parent, SharedProgress progress)
       : context_(context),
         request_(std::move(request)),
         names_(std::move(names)),
         parent_(std::move(parent)),
+        progress_(std::move(progress)),
         start_time_(zone_.get_time()) {}
 
   // Refuses a request that would fail halfway.
   Status validate() {
     std::uint64_t new_count = 0;
-    for (std::uint64_t index = 0; index < names_.get_size(); ++index) {
+    for (std::uint64_t index = first_new_index_; index < names_.get_size(); ++index) {
       CATENA_ASSIGN_OR_RETURN(const VolumeId id, find_own_volume(names_.get_name(index)));
       new_count += id == 0 ? 1 : 0;
     }
@@ -109,13 +66,15 @@ class VolumeCreation {
       pending_.pop_front();
       progress_time_ = zone_.get_time();
     }
-    for (; next_index_ < names_.get_size() && pending_.size() < kMaxVolumesInProgress;
-         ++next_index_) {
-      Result<VolumeId> id = create_volume(names_.get_name(next_index_));
-      if (!id) {
-        return std::unexpected(describe_failure(std::move(id.error())));
-      }
-      pending_.push_back(*id);
+    const Status status = create_next_volumes();
+    if (next_index_ > progress_->get_state().created_count()) {
+      progress_->change_state([this](proto::RequestProgress& state) {
+        state.set_has_partial_effect(true);
+        state.set_created_count(next_index_);
+      });
+    }
+    if (!status) {
+      return std::unexpected(describe_failure(status.error()));
     }
     if (pending_.empty()) {
       admin::Response response;
@@ -133,7 +92,7 @@ class VolumeCreation {
     if (zone_.get_time() - progress_time_ > kProgressTimeout) {
       const std::string& name = zone_.get_volume(pending_.front()).record.volume().spec().name();
       return make_error(
-          ErrorCode::kFailedPrecondition,
+          next_index_ == names_.get_size() ? ErrorCode::kPending : ErrorCode::kOutcomeUnknown,
           "volume {0} was created, but is not active after {1}; see `catena volume explain {0}`",
           name, format_duration(kProgressTimeout));
     }
@@ -148,7 +107,7 @@ class VolumeCreation {
   // Asks about every name, so that their waits overlap.
   Result<bool> check_reserved_names() {
     bool are_released = true;
-    for (std::uint64_t index = 0; index < names_.get_size(); ++index) {
+    for (std::uint64_t index = first_new_index_; index < names_.get_size(); ++index) {
       const std::string name = request_.incomplete() ? request_.name() : names_.get_name(index);
       CATENA_ASSIGN_OR_RETURN(const bool is_released,
                               context_.catalog.is_name_released(name, start_time_));
@@ -168,6 +127,20 @@ class VolumeCreation {
       return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_text(name));
     }
     return named->second;
+  }
+
+  Status create_next_volumes() {
+    for (; next_index_ < names_.get_size() && pending_.size() < kMaxVolumesInProgress;
+         ++next_index_) {
+      const std::string name = names_.get_name(next_index_);
+      CATENA_ASSIGN_OR_RETURN(const VolumeId id, next_index_ < first_new_index_
+                                                     ? find_own_volume(name).value_or(0)
+                                                     : create_volume(name));
+      if (id != 0) {
+        pending_.push_back(id);
+      }
+    }
+    return {};
   }
 
   Result<VolumeId> create_volume(const std::string& name) {
@@ -209,9 +182,8 @@ class VolumeCreation {
     if (next_index_ == 0) {
       return error;
     }
-    return {error.code == ErrorCode::kUnavailable ? ErrorCode::kTimeout : error.code,
-            fmt::format("{} (after creating {} of {} volumes)", error.message, next_index_,
-                        names_.get_size())};
+    return {error.code, fmt::format("{} (after creating {} of {} volumes)", error.message,
+                                    next_index_, names_.get_size())};
   }
 
   const AdminContext& context_;
@@ -219,6 +191,9 @@ class VolumeCreation {
   admin::CreateVolumeRequest request_;
   NameRange names_;
   std::optional<proto::VolumeParent> parent_;
+  SharedProgress progress_;
+  // The earlier attempts have created the names below this index, even those that are gone by now.
+  std::uint64_t first_new_index_ = progress_->get_state().created_count();
   bool are_names_released_ = false;
   std::uint64_t next_index_ = 0;
   std::deque<VolumeId> pending_;
@@ -226,16 +201,6 @@ class VolumeCreation {
   std::size_t creating_count_ = 0;  // In the zone, at the previous call.
   TimePoint progress_time_ = start_time_;
 };
-
-Status check_unprotected(const proto::VolumeSpec& spec) {
-  if (spec.has_deletion_protection()) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "volume {} is protected from deletion; see `catena volume update --unprotect`",
-        quote_text(spec.name()));
-  }
-  return {};
-}
 
 // Returns an operation that ends when `is_finished` holds for the volume, and then describes it.
 template <typename Predicate>
@@ -278,235 +243,10 @@ void apply_update(const admin::UpdateVolumeRequest& request, proto::VolumeRecord
   record_updated_settings(record, request);
 }
 
-// Returns whether the volume is neither deleted, nor hidden under another name.
-bool holds_name(const Catalog& catalog, VolumeId id) {
-  const proto::VolumeRecord* record = catalog.find_volume(id);
-  return record != nullptr && !record->volume().is_deleted() &&
-         !is_hidden_name(record->volume().spec().name());
-}
-
-void reconnect_clients(Catalog& catalog, VolumeId id) {
-  catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
-    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
-    spec.set_reconnect_sequence(allocate_sequence(catalog, record, spec.reconnect_sequence()));
-  });
-}
-
-Result<NodeId> parse_gateway(const std::string& text) {
-  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(text));
-  if (get_role(gateway) != Role::kGateway) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
-  }
-  return gateway;
-}
-
-// An `id` of 0 accepts any volume of that name.
-Result<const VolumeState*> find_pinned_volume(const ZoneView& zone, const std::string& name,
-                                              VolumeId id) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone.chains, name));
-  if (id != 0 && volume->id != id) {
-    return make_error(ErrorCode::kNotFound, "volume {} has id={}, expected id={}", quote_text(name),
-                      volume->id, id);
-  }
-  return volume;
-}
-
-Result<AdminOperation> attach_volume(const AdminContext& context, const std::string& name,
-                                     VolumeId id, NodeId gateway) {
-  const ZoneView& zone = context.zone;
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_pinned_volume(zone, name, id));
-  context.catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
-    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
-    spec.set_attached_gateway(std::to_underlying(gateway));
-    spec.set_attachment_sequence(
-        allocate_sequence(context.catalog, record, spec.attachment_sequence()));
-  });
-  const auto is_attached =
-      [&context, gateway, sequence = volume->record.volume().spec().attachment_sequence(),
-       start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
-    // The head applies only the latest attachment, which may leave the owner in place.
-    if (const proto::VolumeSpec& spec = current.record.volume().spec();
-        NodeId{spec.attached_gateway()} != gateway &&
-        std::ranges::count(current.replicas, sequence, &ReplicaState::attachment_sequence) == 0) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "volume {} was attached to {} meanwhile; see `catena volume show`",
-                        quote_text(spec.name()), NodeId{spec.attached_gateway()});
-    }
-    if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
-          return replica.attachment_sequence >= sequence;
-        })) {
-      return true;
-    }
-    return wait_for_chain(context, current, start_time, "attached");
-  };
-  return wait_for_volume(zone, volume->id, is_attached);
-}
-
-// Returns an operation that ends once a new epoch serves the whole volume after the confirmation of
-// `server`. Unless `is_confirmation_stored`, only that epoch makes it outlast this leader.
-AdminOperation wait_until_resumed(const AdminContext& context, const VolumeState& volume,
-                                  NodeId server, bool is_confirmation_stored) {
-  const ZoneView& zone = context.zone;
-  return [&context, &zone, server, is_confirmation_stored, id = volume.id,
-          epoch = volume.record.volume().epoch(),
-          start_time = zone.get_time()]() -> std::optional<AdminResult> {
-    const VolumeState* current = zone.find_volume(id);
-    if (current == nullptr || current->record.volume().is_deleted()) {
-      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
-    }
-    const bool has_changed = current->record.volume().epoch() != epoch;
-    if (has_changed && count_copies(zone, *current) != 0) {
-      return make_empty_response();
-    }
-    if (zone.get_time() - start_time < kProgressTimeout) {
-      // An idle volume has nobody else who asks for a change, or repeats one that has failed.
-      if (!has_changed) {
-        context.chains.request_working_chain(id, start_time);
-      }
-      return std::nullopt;
-    }
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "{1} is confirmed{2}, but volume {0} has not resumed after {3}; see `catena "
-        "volume explain {0}`",
-        current->record.volume().spec().name(), server,
-        has_changed || is_confirmation_stored ? "" : " until the config leader changes",
-        format_duration(kProgressTimeout));
-  };
-}
-
-}  // namespace
-
-Status check_detached(const ZoneView& zone, const std::vector<VolumeId>& ids) {
-  for (const VolumeId id : ids) {
-    const VolumeState* volume = zone.find_volume(id);
-    if (volume == nullptr) {
-      continue;
-    }
-    if (const std::vector<NodeId> gateways = list_attached_gateways(zone.chains, *volume);
-        !gateways.empty()) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "volume {} is attached on {}{}; use --force to delete it anyway",
-          quote_text(volume->record.volume().spec().name()), fmt::join(gateways, ", "),
-          volume->owner_gateway == NodeId::kNone
-              ? ""
-              : ", and owned by " + describe_owner(zone.chains, *volume).description());
-    }
-    CATENA_RETURN_IF_ERROR(check_unreported_clients(zone.chains, *volume));
-    const proto::Volume& record = volume->record.volume();
-    if (!record.is_deleted() && volume->session_position.first < record.epoch()) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "volume {} may be attached, because no server of its chain has reported its "
-          "owner; use --force to delete it anyway",
-          quote_text(record.spec().name()));
-    }
-  }
-  return {};
-}
-
-Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volume,
-                            TimePoint start_time, std::string_view effect) {
-  const ZoneView& zone = context.zone;
-  if (zone.get_time() - start_time > kProgressTimeout) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {0} is {1} once its chain works; see `catena volume explain {0}`",
-                      volume.record.volume().spec().name(), effect);
-  }
-  context.chains.request_working_chain(volume.id, start_time);
-  return false;
-}
-
-std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target) {
-  return list_named_volumes(catalog, {target.name, std::min(target.count, kMaxVolumesPerRequest)});
-}
-
-Result<AdminOperation> start_volume_creation(const AdminContext& context,
-                                             admin::CreateVolumeRequest request,
-                                             const std::optional<proto::VolumeParent>& parent) {
-  CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
-  CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
-  CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
-  CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
-  if (request.tenant().empty()) {
-    request.set_tenant(std::string(kDefaultTenant));
-  }
-  CATENA_RETURN_IF_ERROR(check_name_unreserved(context.catalog, request.name(), request.tenant()));
-  if (request.deletion_protection() || !request.labels().empty()) {
-    CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a protection or label"));
-    CATENA_ASSIGN_OR_RETURN(*request.mutable_labels(), change_labels({}, request.labels(), {}));
-  }
-  if (request.incomplete()) {
-    if (request.count() != 0 || request.request_id() == 0) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "incomplete=true has count={} request_id={}, expected 0 and nonzero",
-                        request.count(), request.request_id());
-    }
-    CATENA_RETURN_IF_ERROR(
-        prepare_incomplete_volume(context, request.name(), request.request_id()));
-    names.name = make_incomplete_name(request.name(), request.request_id());
-  }
-  VolumeCreation creation(context, std::move(request), std::move(names), parent);
-  CATENA_RETURN_IF_ERROR(creation.validate());
-  return creation;
-}
-
-Result<AdminOperation> start_volume_deletion(const AdminContext& context,
-                                             admin::DeleteVolumeRequest request) {
-  const ZoneView& zone = context.zone;
-  CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
-  if (!request.force() && zone.catalog.term > 1 &&
-      zone.get_time() - zone.catalog.start_time < kGatewayDiscoveryTime) {
-    return make_error(ErrorCode::kUnavailable, "{} does not know yet which volumes are attached",
-                      zone.options.self);
-  }
-  // Missing names are skipped, so that an interrupted request can be repeated.
-  std::vector<VolumeId> ids = list_named_volumes(context.catalog, names);
-  if (ids.empty()) {
-    return std::unexpected(find_named_volume(zone.chains, names.get_name(0)).error());
-  }
-  for (const VolumeId id : ids) {
-    CATENA_RETURN_IF_ERROR(check_unprotected(context.catalog.get_volume(id).volume().spec()));
-  }
-  admin::Response response;
-  response.mutable_deleted()->set_deleted_count(ids.size());
-  return [&context, &zone, ids = std::move(ids), response, is_allowed = request.force(),
-          hidden_ids = std::vector<VolumeId>(), start_time = zone.get_time(),
-          deadline = zone.get_time() + kDeliveryTimeout]() mutable -> std::optional<AdminResult> {
-    // A gateway may not have reported yet that its client has just disconnected.
-    if (Status status = is_allowed ? Status() : check_detached(zone, ids); !status) {
-      return zone.get_time() < deadline ? std::optional<AdminResult>()
-                                        : std::unexpected(std::move(status.error()));
-    }
-    is_allowed = true;
-    while (!ids.empty() && zone.catalog.get_queue_length() < kMaxVolumesInProgress &&
-           context.snapshots.can_decide_deletion(ids.back())) {
-      const VolumeState* volume = zone.find_volume(ids.back());
-      ids.pop_back();
-      if (volume != nullptr && !volume->record.volume().is_deleted()) {
-        CATENA_RETURN_IF_ERROR(check_unprotected(volume->record.volume().spec()));
-        context.snapshots.delete_volume(volume->id);
-        hidden_ids.push_back(volume->id);
-      }
-    }
-    std::erase_if(hidden_ids, [&](VolumeId id) { return !holds_name(zone.catalog, id); });
-    if (!hidden_ids.empty()) {
-      if (zone.get_time() - start_time >= kDeliveryTimeout) {
-        CATENA_RETURN_IF_ERROR(
-            wait_for_chain(context, zone.get_volume(hidden_ids.front()), start_time, "deleted"));
-      }
-      return std::nullopt;
-    }
-    return ids.empty() ? std::optional<AdminResult>(response) : std::nullopt;
-  };
-}
-
-Result<AdminOperation> start_volume_update(const AdminContext& context,
-                                           const admin::UpdateVolumeRequest& request) {
-  const ZoneView& zone = context.zone;
+Result<VolumeId> update_volume(const AdminContext& context,
+                               const admin::UpdateVolumeRequest& request) {
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                          find_named_volume(zone.chains, request.name()));
+                          find_visible_volume(context.zone, request.name()));
   const proto::VolumeSpec& spec = volume->record.volume().spec();
   if (request.has_size_bytes()) {
     CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
@@ -532,6 +272,133 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
                                     *record.mutable_labels()->mutable_entries() = std::move(labels);
                                   }
                                 });
+  return volume->id;
+}
+
+void reconnect_clients(Catalog& catalog, VolumeId id) {
+  catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+    spec.set_reconnect_sequence(allocate_sequence(catalog, record, spec.reconnect_sequence()));
+  });
+}
+
+Status attach_volume(const AdminContext& context, const std::string& name, VolumeId id,
+                     NodeId gateway, RequestProgress& progress) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_visible_volume(context.zone, name, id));
+  context.catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+    spec.set_attached_gateway(std::to_underlying(gateway));
+    spec.set_attachment_sequence(
+        allocate_sequence(context.catalog, record, spec.attachment_sequence()));
+  });
+  progress.change_state([&](proto::RequestProgress& state) {
+    state.set_has_effect(true);
+    state.set_volume_id(id);
+    state.set_attachment_sequence(volume->record.volume().spec().attachment_sequence());
+  });
+  return {};
+}
+
+AdminOperation wait_for_attachment(const AdminContext& context, NodeId gateway,
+                                   const RequestProgress& progress) {
+  const ZoneView& zone = context.zone;
+  const auto is_attached =
+      [&context, gateway, sequence = progress.get_state().attachment_sequence(),
+       start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
+    // The head applies only the latest attachment, which may leave the owner in place.
+    if (const proto::VolumeSpec& spec = current.record.volume().spec();
+        NodeId{spec.attached_gateway()} != gateway &&
+        std::ranges::count(current.replicas, sequence, &ReplicaState::attachment_sequence) == 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume {} was attached to {} meanwhile; see `catena volume show`",
+                        quote_text(spec.name()), NodeId{spec.attached_gateway()});
+    }
+    if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
+          return replica.attachment_sequence >= sequence;
+        })) {
+      return true;
+    }
+    return wait_for_chain(context, current, start_time, "attached");
+  };
+  return wait_for_volume(zone, progress.get_volume_id(), is_attached);
+}
+
+}  // namespace
+
+Result<NodeId> parse_gateway(const std::string& text) {
+  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(text));
+  if (get_role(gateway) != Role::kGateway) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
+  }
+  return gateway;
+}
+
+Result<const VolumeState*> find_visible_volume(const ZoneView& zone, const std::string& name,
+                                               VolumeId id) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone.chains, name));
+  if (volume->record.volume().spec().is_hidden()) {
+    return make_error(ErrorCode::kNotFound, "volume {} is deleted", quote_text(name));
+  }
+  if (id != 0 && volume->id != id) {
+    return make_error(ErrorCode::kNotFound, "volume {} has id={}, expected id={}", quote_text(name),
+                      volume->id, id);
+  }
+  return volume;
+}
+
+Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volume,
+                            TimePoint start_time, std::string_view effect) {
+  const ZoneView& zone = context.zone;
+  if (zone.get_time() - start_time > kProgressTimeout) {
+    return make_error(ErrorCode::kPending,
+                      "volume {0} is {1} once its chain works; see `catena volume explain {0}`",
+                      volume.record.volume().spec().name(), effect);
+  }
+  context.chains.request_working_chain(volume.id, start_time);
+  return false;
+}
+
+Result<AdminOperation> start_volume_creation(const AdminContext& context,
+                                             admin::CreateVolumeRequest request,
+                                             const SharedProgress& progress,
+                                             const std::optional<proto::VolumeParent>& parent) {
+  CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
+  CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
+  CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
+  CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
+  if (request.tenant().empty()) {
+    request.set_tenant(std::string(kDefaultTenant));
+  }
+  CATENA_RETURN_IF_ERROR(check_name_unreserved(context.catalog, request.name(), request.tenant()));
+  if (request.deletion_protection() || !request.labels().empty()) {
+    CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a protection or label"));
+    CATENA_ASSIGN_OR_RETURN(*request.mutable_labels(), change_labels({}, request.labels(), {}));
+  }
+  if (request.incomplete()) {
+    if (request.count() != 0 || request.request_id() == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "incomplete=true has count={} request_id={}, expected 0 and nonzero",
+                        request.count(), request.request_id());
+    }
+    if (!progress->may_have_effect()) {
+      CATENA_RETURN_IF_ERROR(
+          prepare_incomplete_volume(context, request.name(), request.request_id()));
+    }
+    names.name = make_incomplete_name(request.name(), request.request_id());
+  }
+  VolumeCreation creation(context, std::move(request), std::move(names), parent, progress);
+  CATENA_RETURN_IF_ERROR(creation.validate());
+  return creation;
+}
+
+Result<AdminOperation> start_volume_update(const AdminContext& context,
+                                           const admin::UpdateVolumeRequest& request,
+                                           const SharedProgress& progress) {
+  const ZoneView& zone = context.zone;
+  if (!progress->has_effect()) {
+    CATENA_ASSIGN_OR_RETURN(const VolumeId id, update_volume(context, request));
+    progress->record_effect(id);
+  }
   // A gateway that is cut off gets the read-only flag from the chain.
   auto is_updated =
       [&context, &zone, needs_chain = request.has_read_only() || request.has_size_bytes(),
@@ -550,7 +417,7 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
     return needs_chain ? wait_for_chain(context, current, start_time, "updated") : true;
   };
   return [warning = describe_size_risk(zone, request.size_bytes()),
-          operation = wait_for_volume(zone, volume->id, is_updated)]() mutable {
+          operation = wait_for_volume(zone, progress->get_volume_id(), is_updated)]() mutable {
     std::optional<AdminResult> result = operation();
     if (result && *result) {
       (*result)->mutable_volume()->set_warning(warning);
@@ -560,14 +427,17 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
 }
 
 Result<AdminOperation> start_volume_attachment(const AdminContext& context,
-                                               const admin::AttachVolumeRequest& request) {
+                                               const admin::AttachVolumeRequest& request,
+                                               const SharedProgress& progress) {
   const ZoneView& zone = context.zone;
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                          find_named_volume(zone.chains, request.name()));
+  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_gateway(request.gateway()));
+  if (progress->has_effect()) {
+    return wait_for_attachment(context, gateway, *progress);
+  }
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_visible_volume(zone, request.name()));
   // The name may be reused while this request waits for the gateway.
   const VolumeId id = request.volume_id() == 0 ? volume->id : VolumeId{request.volume_id()};
-  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_gateway(request.gateway()));
-  return [&context, &zone, name = request.name(), id, gateway,
+  return [&context, &zone, name = request.name(), id, gateway, progress,
           deadline = zone.get_time() + kGatewayDiscoveryTime,
           attachment = AdminOperation()]() mutable -> std::optional<AdminResult> {
     // A mistyped name would release the volume's owner in favor of nobody.
@@ -578,91 +448,11 @@ Result<AdminOperation> start_volume_attachment(const AdminContext& context,
       return make_error(ErrorCode::kNotFound, "{} has not connected to the config leader", gateway);
     }
     if (!attachment) {
-      CATENA_ASSIGN_OR_RETURN(attachment, attach_volume(context, name, id, gateway));
+      CATENA_RETURN_IF_ERROR(attach_volume(context, name, id, gateway, *progress));
+      attachment = wait_for_attachment(context, gateway, *progress);
     }
     return attachment();
   };
-}
-
-Result<AdminOperation> start_volume_handover(const AdminContext& context,
-                                             const admin::AttachVolumeRequest& request) {
-  const ZoneView& zone = context.zone;
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                          find_pinned_volume(zone, request.name(), request.volume_id()));
-  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_gateway(request.gateway()));
-  if (!zone.catalog.is_format_3_enabled()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a handover needs every node to be upgraded; see `catena status`");
-  }
-  return [&zone, &handovers = context.handovers, name = request.name(), id = volume->id, gateway,
-          start_time = zone.get_time(),
-          reply = std::shared_ptr<const HandoverRequests::Reply>()]() mutable
-             -> std::optional<AdminResult> {
-    const Duration age = zone.get_time() - start_time;
-    reply = reply ? reply : handovers.send_request(gateway, id);
-    if (!reply && age > kGatewayDiscoveryTime) {
-      return make_error(ErrorCode::kNotFound,
-                        "{} has reported no client of volume {}; start the client first", gateway,
-                        quote_text(name));
-    }
-    if (!reply || !reply->has_value()) {
-      if (age <= kProgressTimeout) {
-        return std::nullopt;
-      }
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "volume {0} is handed over once {1} and its chain work; see `catena volume "
-                        "explain {0}`",
-                        name, gateway);
-    }
-    if (const std::string& error = (*reply)->error(); !error.empty()) {
-      return make_error(ErrorCode::kNotFound, "{} cannot take over volume {}: {}", gateway,
-                        quote_text(name), error);
-    }
-    admin::Response response;
-    response.mutable_handover()->set_client((*reply)->client());
-    return response;
-  };
-}
-
-Result<AdminOperation> confirm_witness(const AdminContext& context,
-                                       const admin::ConfirmWitnessRequest& request) {
-  const ZoneView& zone = context.zone;
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                          find_named_volume(zone.chains, request.name()));
-  CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
-  const auto check_loss = [&](bool is_proven) -> Status {
-    if (is_proven || request.accept_loss()) {
-      return {};
-    }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{0} is not proven to have the last writes of volume {1}; see `catena volume "
-                      "explain {1}`, or give them up with --accept-loss",
-                      server, request.name());
-  };
-  if (server == find_unverified_replica(*volume)) {
-    CATENA_RETURN_IF_ERROR(check_loss(false));
-    context.chains.confirm_unverified_replica(volume->id, server);
-    return wait_until_resumed(context, *volume, server, /*is_confirmation_stored=*/true);
-  }
-  const proto::Member* member = find_member(volume->record.volume(), server);
-  const MemberState state =
-      member == nullptr ? MemberState::kLost : get_member_state(zone.chains, *volume, *member);
-  if (state != MemberState::kInactive &&
-      (state != MemberState::kActive || !find_rebuild_blocker(zone.chains, *volume))) {
-    if (member != nullptr && has_unaccepted_loss(volume->record.volume())) {
-      CATENA_RETURN_IF_ERROR(check_loss(false));
-      context.chains.release_preserved_replicas(volume->id);
-      return make_finished_operation(make_empty_response());
-    }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} is not a reachable, restarted member of volume {}", server,
-                      quote_text(request.name()));
-  }
-  CATENA_RETURN_IF_ERROR(check_loss(survey_witnesses(zone.chains, *volume).is_proven));
-  context.chains.confirm_witness(
-      volume->id, server,
-      request.accept_loss() ? Confirmation::kAcceptLoss : Confirmation::kIfFresh);
-  return wait_until_resumed(context, *volume, server, /*is_confirmation_stored=*/false);
 }
 
 }  // namespace catena::config

@@ -1,38 +1,41 @@
 #pragma once
 
 #include "config/api/admin_context.h"
-#include "config/api/request_target.h"
+#include "config/api/request_progress.h"
 #include "config/common/admin_operation.h"
 
-// The operator requests that change volumes.
+// The operator requests that create volumes and change their specs, and what the other requests
+// about volumes share with them.
 
 namespace catena::config {
 
 inline constexpr Duration kDeliveryTimeout = 1s;  // For members and gateways to catch up.
+inline constexpr Duration kProgressTimeout = 8s;
+inline constexpr Duration kGatewayDiscoveryTime = 2s;  // After its start or an election.
+// Bounds the work of one step, and the commits that an urgent chain change may wait behind.
+inline constexpr std::size_t kMaxVolumesInProgress = 4096;
 
-// Asks for a working chain. Returns false until 8 s after `start_time`, and then an error that
-// names `effect`.
+Result<NodeId> parse_gateway(const std::string& text);
+
+// Fails for a deleted volume that is kept for its clones. An `id` of 0 accepts any volume of that
+// name.
+Result<const VolumeState*> find_visible_volume(const ZoneView& zone, const std::string& name,
+                                               VolumeId id = 0);
+
+// Asks for a working chain. Returns false until kProgressTimeout after `start_time`, and then
+// kPending with a message that names `effect`.
 Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volume,
                             TimePoint start_time, std::string_view effect);
 
-// Returns the existing volumes that `target` names.
-std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target);
-
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
                                              admin::CreateVolumeRequest request,
+                                             const SharedProgress& progress,
                                              const std::optional<proto::VolumeParent>& parent = {});
-Result<AdminOperation> start_volume_deletion(const AdminContext& context,
-                                             admin::DeleteVolumeRequest request);
 Result<AdminOperation> start_volume_update(const AdminContext& context,
-                                           const admin::UpdateVolumeRequest& request);
+                                           const admin::UpdateVolumeRequest& request,
+                                           const SharedProgress& progress);
 Result<AdminOperation> start_volume_attachment(const AdminContext& context,
-                                               const admin::AttachVolumeRequest& request);
-Result<AdminOperation> start_volume_handover(const AdminContext& context,
-                                             const admin::AttachVolumeRequest& request);
-Result<AdminOperation> confirm_witness(const AdminContext& context,
-                                       const admin::ConfirmWitnessRequest& request);
-
-// Fails if one of the volumes has a client, or may have one.
-Status check_detached(const ZoneView& zone, const std::vector<VolumeId>& ids);
+                                               const admin::AttachVolumeRequest& request,
+                                               const SharedProgress& progress);
 
 }  // namespace catena::config

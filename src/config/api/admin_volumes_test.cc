@@ -25,7 +25,10 @@ class VolumeCreationTest : public LeaderFixture {
     request.set_name(name);
     request.set_count(count);
     request.set_size_bytes(kMiB);
-    AdminOperation operation = start_volume_creation(leader_.admin_context, request).value();
+    AdminOperation operation =
+        start_volume_creation(leader_.admin_context, request,
+                              RequestProgress::create(catalog_, table_changes_, ""))
+            .value();
     EXPECT_FALSE(operation());
     return operation;
   }
@@ -44,6 +47,8 @@ class VolumeCreationTest : public LeaderFixture {
       }
     }
   }
+
+  RequestProgress::TableChanges table_changes_;
 };
 
 TEST_F(VolumeCreationTest, WaitingBehindAnotherCreationAsksForARetry) {
@@ -52,17 +57,17 @@ TEST_F(VolumeCreationTest, WaitingBehindAnotherCreationAsksForARetry) {
   EXPECT_EQ(wait_for_error(later, true).code, ErrorCode::kTimeout);
 }
 
-TEST_F(VolumeCreationTest, FailsIfNoCreationProgresses) {
+TEST_F(VolumeCreationTest, IsPendingIfNoCreationProgresses) {
   const AdminOperation earlier = start_creation("earlier", 20);
   AdminOperation later = start_creation("later", 1);
   EXPECT_THAT(wait_for_error(later, false).message, testing::HasSubstr("is not active after"));
 }
 
-TEST_F(VolumeCreationTest, FailsIfItsVolumeIsBlockedWhileOthersProgress) {
+TEST_F(VolumeCreationTest, IsPendingIfItsVolumeIsBlockedWhileOthersProgress) {
   const AdminOperation earlier = start_creation("earlier", 20);
   AdminOperation later = start_creation("later", 1);
   chains_.blockers[catalog_.get_volume_names().at("later0")] = {"no server is reachable"};
-  EXPECT_EQ(wait_for_error(later, true).code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(wait_for_error(later, true).code, ErrorCode::kPending);
 }
 
 }  // namespace

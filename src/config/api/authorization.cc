@@ -8,7 +8,7 @@
 
 #include "base/assign_or_return.h"
 #include "config/api/admin_tenants.h"
-#include "config/api/admin_volumes.h"
+#include "config/api/name_range.h"
 #include "config/api/request_target.h"
 #include "config/catalog/tokens.h"
 

@@ -1,8 +1,9 @@
 #include "config/api/expected_id.h"
 
 #include "base/units.h"
-#include "config/api/admin_volumes.h"
+#include "config/api/name_range.h"
 #include "config/api/request_target.h"
+#include "config/common/admin_operation.h"
 
 namespace catena::config {
 namespace {
@@ -25,14 +26,14 @@ Status check_holder(const Catalog& catalog, const admin::Request& request,
   return {};
 }
 
-Result<bool> check_tenant(const Catalog& catalog, const admin::Request& request,
-                          const RequestTarget& target) {
+Status check_tenant(const Catalog& catalog, const admin::Request& request,
+                    const RequestTarget& target) {
   const auto tenant = catalog.get_tenants().find(target.name);
   if (tenant == catalog.get_tenants().end()) {
     if (request.has_set_tenant() && request.has_expected_id()) {
       return make_error(ErrorCode::kNotFound, "tenant {} does not exist", quote_text(target.name));
     }
-    return false;
+    return {};
   }
   // The repetition of a tenant's creation has no id, and changes nothing.
   const proto::TenantRecord& record = tenant->second.record;
@@ -41,30 +42,29 @@ Result<bool> check_tenant(const Catalog& catalog, const admin::Request& request,
   if (!is_unchanged && target.name != kDefaultTenant) {
     CATENA_RETURN_IF_ERROR(check_holder(catalog, request, target, target.name, record.id()));
   }
-  return true;
+  return {};
 }
 
 }  // namespace
 
-Result<bool> check_expected_id(const Catalog& catalog, const admin::Request& request) {
+Status check_expected_id(const Catalog& catalog, const admin::Request& request) {
   const std::optional<RequestTarget> target = find_request_target(request);
   if (!target) {
-    return false;
+    return {};
   }
   if (target->is_tenant) {
     return check_tenant(catalog, request, *target);
   }
-  const std::vector<VolumeId> ids = list_target_volumes(catalog, *target);
   // An attachment checks its own volume_id.
   const std::uint64_t volume_id =
       std::max(request.attach_volume().volume_id(), request.hand_over_volume().volume_id());
   if (request.has_expected_id() || volume_id == 0) {
-    for (const VolumeId id : ids) {
+    for (const VolumeId id : list_target_volumes(catalog, *target)) {
       CATENA_RETURN_IF_ERROR(check_holder(catalog, request, *target,
                                           catalog.get_volume(id).volume().spec().name(), id));
     }
   }
-  return !ids.empty();
+  return {};
 }
 
 }  // namespace catena::config

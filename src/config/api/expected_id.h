@@ -6,8 +6,8 @@
 
 namespace catena::config {
 
-// Returns whether any object that `request` would change exists. Fails if one is not that of its
-// expected_id, or if it has none and the name may have had an earlier holder.
-Result<bool> check_expected_id(const Catalog& catalog, const admin::Request& request);
+// Fails if an object that `request` would change is not that of its expected_id, or if it has none
+// and the name may have had an earlier holder.
+Status check_expected_id(const Catalog& catalog, const admin::Request& request);
 
 }  // namespace catena::config

@@ -25,13 +25,24 @@ std::string make_request_id(const admin::Request& request) {
                      compute_crc32c(to_bytes(request.SerializeAsString())));
 }
 
+// The error of an operation describes only its last step.
+void qualify_error(const RequestProgress& progress, Error& error) {
+  if (progress.may_have_effect() && !may_have_effect(error)) {
+    error.code =
+        error.code == ErrorCode::kUnavailable ? ErrorCode::kTimeout : ErrorCode::kOutcomeUnknown;
+  }
+}
+
 }  // namespace
 
 RequestLog::RequestLog(Catalog& catalog) : catalog_(catalog) {
   for (const auto& [name, record] : catalog.committed.get_requests()) {
     Entry& entry = get_or_add_entry(name.substr(0, name.rfind('/')));
     if (name.ends_with(kStartSuffix)) {
-      entry.has_found_target = true;
+      proto::RequestProgress state = record.progress();
+      // Version 0.3.0 records only that a deletion has found its target.
+      state.set_has_partial_effect(state.has_partial_effect() || !record.has_progress());
+      entry.progress = RequestProgress::create(catalog_, table_changes_, name, std::move(state));
     } else if (record.has_response()) {
       entry.result = record.response();
     } else {
@@ -51,61 +62,64 @@ RequestLog::Entry& RequestLog::get_or_add_entry(const std::string& id) {
 }
 
 AdminOperation RequestLog::start_attempt(const admin::Request& request,
-                                         const ChangeStarter& start_change) {
-  const admin::Request change = redirect_repeated_renaming(catalog_, request);
-  const Status scope = check_tenant_scope(catalog_, change);
-  const Result<bool> has_target =
-      scope ? check_expected_id(catalog_, change) : std::unexpected(scope.error());
-  const auto start_operation = [&] {
-    return has_target ? start_change(change)
-                      : make_finished_operation(std::unexpected(has_target.error()));
-  };
-  if (request.idempotency_key().empty()) {
-    return start_operation();
-  }
-  const std::string id = make_request_id(request);
-  Entry& entry = get_or_add_entry(id);
-  erase_expired_entries();
-  if (entry.result) {
-    return make_finished_operation(*entry.result);
-  }
-  if (std::exchange(entry.is_running, true)) {
-    return make_finished_operation(
-        make_error(ErrorCode::kTimeout, "an earlier attempt of the request is still in progress"));
-  }
-  const bool is_deletion = request.has_delete_volume() || request.has_delete_tenant();
-  if (is_deletion && has_target.value_or(false) && !std::exchange(entry.has_found_target, true)) {
-    // Nobody reads the code, but the store takes an empty value for an erasure.
-    proto::RequestRecord start_record;
-    start_record.set_error_code(std::to_underlying(ErrorCode::kTimeout));
-    catalog_.write_request(id + kStartSuffix, start_record);
-  }
-  // What an interrupted attempt has deleted is no error.
-  std::optional<admin::Response> deletion_response;
-  if (is_deletion && entry.has_found_target) {
-    deletion_response = make_empty_response();
-    if (request.has_delete_volume()) {
-      deletion_response->mutable_deleted();
+                                         ChangeStarter start_change) {
+  const std::string id = request.idempotency_key().empty() ? "" : make_request_id(request);
+  SharedProgress progress =
+      RequestProgress::create(catalog_, table_changes_, id.empty() ? "" : id + kStartSuffix);
+  if (!id.empty()) {
+    Entry& entry = get_or_add_entry(id);
+    erase_expired_entries();
+    if (entry.result) {
+      return make_finished_operation(*entry.result);
     }
+    if (std::exchange(entry.is_running, true)) {
+      return make_finished_operation(make_error(
+          ErrorCode::kTimeout, "an earlier attempt of the request is still in progress"));
+    }
+    progress = entry.progress = entry.progress ? entry.progress : progress;
   }
-  return [this, id, deletion_response, operation = start_operation()]() mutable {
-    std::optional<AdminResult> result = operation();
-    if (deletion_response && result && !*result && result->error().code == ErrorCode::kNotFound) {
-      result = *deletion_response;
-    }
-    if (result) {
-      finish_attempt(id, *result);
-    }
+  return [this, id, request, progress, start_change = std::move(start_change),
+          operation = AdminOperation()]() mutable {
+    std::optional<AdminResult> result;
+    catalog_.run_step([&] {
+      const bool has_earlier_effect = progress->may_have_effect();
+      if (!operation) {
+        operation = start_operation(request, progress, start_change);
+      }
+      result = operation();
+      if (result && !*result) {
+        qualify_error(*progress, result->error());
+      }
+      if (result && !id.empty()) {
+        finish_attempt(id, *result, has_earlier_effect);
+      }
+    });
     return result;
   };
 }
 
-void RequestLog::finish_attempt(const std::string& id, const AdminResult& result) {
+AdminOperation RequestLog::start_operation(const admin::Request& request,
+                                           const SharedProgress& progress,
+                                           const ChangeStarter& start_change) {
+  // Such an attempt only waits, and addresses its volume by the id.
+  if (progress->has_effect()) {
+    return start_change(request, progress);
+  }
+  const admin::Request change = redirect_repeated_renaming(catalog_, request);
+  const Status scope = check_tenant_scope(catalog_, change);
+  const Status status = scope ? check_expected_id(catalog_, change) : scope;
+  return status ? start_change(change, progress)
+                : make_finished_operation(std::unexpected(status.error()));
+}
+
+void RequestLog::finish_attempt(const std::string& id, const AdminResult& result,
+                                bool has_earlier_effect) {
   Entry& entry = get_or_add_entry(id);
   entry.is_running = false;
-  if (is_retryable(result)) {
+  if (!result && (is_retryable(result) || may_have_effect(result.error()))) {
     return;
   }
+  entry.progress.reset();
   proto::RequestRecord record;
   if (result) {
     *record.mutable_response() = *result;
@@ -115,7 +129,11 @@ void RequestLog::finish_attempt(const std::string& id, const AdminResult& result
     record.set_error_message(truncate_text(result.error().message, kMaxRecordedMessageSize));
     entry.result = std::unexpected(Error{result.error().code, record.error_message()});
   }
-  catalog_.write_request(id + kResultSuffix, record);
+  if (result && !has_earlier_effect) {
+    catalog_.write_request_outcome(id + kResultSuffix, record);
+  } else {
+    catalog_.write_request(id + kResultSuffix, record);
+  }
 }
 
 void RequestLog::erase_expired_entries() {

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "config/api/admin_tenants.h"
 #include "config/common/node_list.h"
 
 namespace catena::config {
@@ -83,7 +84,7 @@ class RevocationDelivery {
                          [this](NodeId id) { return !is_informed(zone_.get_server(id)); });
     if (const std::vector<NodeId> gateways = zone_.gateways.list_outdated_gateways(revision_);
         !gateways.empty() && !servers.empty()) {
-      return make_error(ErrorCode::kFailedPrecondition,
+      return make_error(ErrorCode::kPending,
                         "the revocation is committed, but {} may still accept the credential, "
                         "because it has not reached {} either; reconnect those gateways or start "
                         "those servers. A gateway that is stopped learns it before it serves",
@@ -95,7 +96,7 @@ class RevocationDelivery {
         std::ranges::count_if(states, [this](const auto& server) { return is_informed(server); });
     if (!states.empty() &&
         informed_count < std::clamp<std::ptrdiff_t>(reachable_count, 1, copy_count)) {
-      return make_error(ErrorCode::kFailedPrecondition,
+      return make_error(ErrorCode::kPending,
                         "the revocation is committed, but no storage server has it, so a loss of "
                         "etcd would undo it; start the servers");
     }
@@ -122,9 +123,18 @@ AdminOperation wait_for_revocation(const AdminContext& context, const std::strin
                             std::move(result));
 }
 
-AdminOperation wait_for_tenant_revocations(const AdminContext& context, const std::string& tenant,
-                                           AdminResult result) {
+Result<AdminOperation> start_tenant_deletion(const AdminContext& context,
+                                             const admin::TenantName& request,
+                                             const SharedProgress& progress) {
   const ZoneView& zone = context.zone;
+  const std::string& tenant = request.name();
+  AdminResult result = make_empty_response();
+  if (!progress->has_effect()) {
+    result = delete_tenant(context.catalog, request);
+    if (result) {
+      progress->record_effect(0);
+    }
+  }
   const proto::RevocationRecord* latest = nullptr;
   for (const auto& [identity, record] : zone.catalog.get_revocations()) {
     if (record.tenant() == tenant &&

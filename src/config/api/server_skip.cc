@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/assign_or_return.h"
 #include "base/probe.h"
 #include "config/api/admin_servers.h"
+#include "config/chains/chain_members.h"
 #include "config/chains/witness_wait.h"
 #include "config/status/status_problems.h"
 
@@ -26,9 +29,9 @@ void skip_server(const AdminContext& context, NodeId server) {
 admin::SkipReport make_report(const ZoneView& zone, const absl::btree_set<NodeId>& servers) {
   absl::btree_set<VolumeId> ids;
   for (const NodeId server : servers) {
-    for (const VolumeId id : zone.chains.get_inventory(server).volumes) {
-      const proto::Volume& record = zone.get_volume(id).record.volume();
-      if (!record.is_deleted() && find_member(record, server) != nullptr) {
+    for (const VolumeId id : list_possible_volumes(zone.chains, server)) {
+      if (std::ranges::count(list_possible_members(zone.chains, zone.get_volume(id)), server) !=
+          0) {
         ids.insert(id);
       }
     }

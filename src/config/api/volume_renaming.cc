@@ -6,8 +6,8 @@
 #include "base/assign_or_return.h"
 #include "config/api/admin_tokens.h"
 #include "config/api/admin_volumes.h"
+#include "config/api/client_guard.h"
 #include "config/api/incomplete_volumes.h"
-#include "config/chains/attachments.h"
 #include "config/chains/volume_controller.h"
 #include "config/status/admin_reports.h"
 
@@ -33,9 +33,15 @@ Result<const VolumeState*> find_renamed_volume(const ZoneView& zone, VolumeId id
   return volume;
 }
 
+// A client reconnects by the name with which it was started, so no flag overrides this.
+Error describe_client(const Error& error) {
+  return {error.code, error.message + "; only a volume without clients can be renamed"};
+}
+
 // Returns whether the volume has been renamed.
 Result<bool> try_renaming(const AdminContext& context, VolumeId id,
-                          const admin::RenameVolumeRequest& request, TimePoint start_time) {
+                          const admin::RenameVolumeRequest& request, ClientGuard& guard,
+                          TimePoint start_time) {
   const ZoneView& zone = context.zone;
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_renamed_volume(zone, id, request));
   if (request.name() == request.new_name()) {
@@ -47,24 +53,38 @@ Result<bool> try_renaming(const AdminContext& context, VolumeId id,
                       quote_text(request.name()));
   }
   CATENA_RETURN_IF_ERROR(check_name_free(zone, request.new_name()));
-  if (Status status = check_detached(zone, {id}); !status) {
-    if (zone.get_time() - start_time < kReportTimeout) {
-      return false;
-    }
-    // A client reconnects by the name with which it was started, so no flag overrides this.
-    const std::string& message = status.error().message;
-    return make_error(status.error().code, "{}; only a volume without clients can be renamed",
-                      message.substr(0, message.rfind(';')));
+  const Result<bool> is_detached = guard.check_volumes();
+  if (!is_detached) {
+    return std::unexpected(describe_client(is_detached.error()));
   }
   CATENA_ASSIGN_OR_RETURN(const bool is_released,
                           context.catalog.is_name_released(request.new_name(), start_time));
   // A client that has just connected is in the gateway's next report.
-  if (!is_released || (zone.get_time() - start_time < kReportTimeout &&
-                       !zone.gateways.list_unreported_gateways(start_time).empty())) {
+  if (!*is_detached || !is_released ||
+      (zone.get_time() - start_time < kReportTimeout &&
+       !zone.gateways.list_unreported_gateways(start_time).empty())) {
     return false;
+  }
+  if (const Status status = guard.check_volume(id); !status) {
+    return std::unexpected(describe_client(status.error()));
   }
   context.catalog.rename_volume(id, request.new_name());
   return true;
+}
+
+AdminOperation wait_for_members(const ZoneView& zone, VolumeId id) {
+  return [&zone, id, deadline = zone.get_time() + kMemberTimeout]() -> std::optional<AdminResult> {
+    const VolumeState* volume = zone.find_volume(id);
+    if (volume == nullptr || volume->record.volume().is_deleted()) {
+      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+    }
+    if (!is_delivered(zone.chains, *volume) && zone.get_time() < deadline) {
+      return std::nullopt;
+    }
+    admin::Response response;
+    *response.mutable_volume() = describe_volume(zone, *volume);
+    return response;
+  };
 }
 
 }  // namespace
@@ -79,8 +99,12 @@ admin::Request redirect_repeated_renaming(const Catalog& catalog, admin::Request
 }
 
 Result<AdminOperation> start_volume_renaming(const AdminContext& context,
-                                             const admin::RenameVolumeRequest& request) {
+                                             const admin::RenameVolumeRequest& request,
+                                             const SharedProgress& progress) {
   const ZoneView& zone = context.zone;
+  if (progress->has_effect()) {
+    return wait_for_members(zone, progress->get_volume_id());
+  }
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.new_name()));
   CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a renaming"));
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
@@ -91,24 +115,19 @@ Result<AdminOperation> start_volume_renaming(const AdminContext& context,
   }
   CATENA_RETURN_IF_ERROR(check_name_unreserved(context.catalog, request.new_name(),
                                                volume->record.volume().spec().tenant()));
-  return [&context, &zone, request, id = volume->id, start_time = zone.get_time(),
-          rename_time = kNever]() mutable -> std::optional<AdminResult> {
-    if (rename_time == kNever) {
-      CATENA_ASSIGN_OR_RETURN(const bool is_renamed,
-                              try_renaming(context, id, request, start_time));
-      rename_time = is_renamed ? zone.get_time() : kNever;
-      return std::nullopt;
+  return [&context, &zone, request, progress, id = volume->id, start_time = zone.get_time(),
+          guard = ClientGuard(context, {volume->id}),
+          delivery = AdminOperation()]() mutable -> std::optional<AdminResult> {
+    if (delivery) {
+      return delivery();
     }
-    const VolumeState* current = zone.find_volume(id);
-    if (current == nullptr || current->record.volume().is_deleted()) {
-      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+    CATENA_ASSIGN_OR_RETURN(const bool is_renamed,
+                            try_renaming(context, id, request, guard, start_time));
+    if (is_renamed) {
+      progress->record_effect(id);
+      delivery = wait_for_members(zone, id);
     }
-    if (!is_delivered(zone.chains, *current) && zone.get_time() - rename_time < kMemberTimeout) {
-      return std::nullopt;
-    }
-    admin::Response response;
-    *response.mutable_volume() = describe_volume(zone, *current);
-    return response;
+    return std::nullopt;
   };
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/api/admin_context.h"
+#include "config/api/request_progress.h"
 #include "config/common/admin_operation.h"
 
 namespace catena::config {
@@ -8,7 +9,8 @@ namespace catena::config {
 // If the expected volume of a renaming already has its new name, the result addresses it by that.
 admin::Request redirect_repeated_renaming(const Catalog& catalog, admin::Request request);
 Result<AdminOperation> start_volume_renaming(const AdminContext& context,
-                                             const admin::RenameVolumeRequest& request);
+                                             const admin::RenameVolumeRequest& request,
+                                             const SharedProgress& progress);
 
 // Releases the former name of a renamed volume once no gateway can know the volume by it.
 class FormerNames {

@@ -5,32 +5,28 @@
 #include <algorithm>
 #include <ranges>
 
+#include "config/chains/chain_members.h"
 #include "config/common/admin_operation.h"
 #include "wire/writer_description.h"
 
 namespace catena::config {
 namespace {
 
-constexpr Duration kMaxGatewayReportAge = 3s;  // A gateway reports once a second.
-
-// Returns whether the reports of the members show whether `volume` has an owner.
-bool is_owner_known(const ChainTable& chains, const VolumeState& volume) {
-  const proto::Volume& record = volume.record.volume();
-  const auto is_reachable = [&](const proto::Member& member) {
-    return is_commandable(chains.get_server(NodeId{member.server()}));
-  };
-  return record.is_deleted() || std::ranges::any_of(record.members(), is_reachable);
+// The other members learn of a commit after the tail, and a restarted one may have forgotten it.
+bool includes_every_commit(const proto::Volume& record, NodeId server,
+                           const proto::ReplicaStatus& status) {
+  return status.commit_index() == status.last_index() ||
+         (status.active_epoch() == record.epoch() &&
+          server == NodeId{record.members().rbegin()->server()});
 }
 
-// Returns the gateways whose last report had a client of `volume`, and those without a report from
-// `report_time` on that may have opened one since.
-std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const VolumeState& volume,
-                                              TimePoint report_time) {
+// Returns the gateways whose last report had a client of `volume`, and those that may have opened
+// one since their last report.
+std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const VolumeState& volume) {
   const GatewayDirectory& directory = chains.gateways;
   std::vector<NodeId> gateways = directory.list_lost_gateways(volume.id, volume.outdating_time);
   const auto add_gateway = [&](NodeId gateway) {
-    if (directory.is_unreported(gateway, report_time) &&
-        !directory.has_reported_since(gateway, volume.reader_time) &&
+    if (!directory.has_reported_since(gateway, volume.reader_time) &&
         std::ranges::count(gateways, gateway) == 0) {
       gateways.push_back(gateway);
     }
@@ -38,15 +34,23 @@ std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const Vo
   // A gateway may have no record: it serves clients before that is committed, and after a rebuild.
   std::ranges::for_each(volume.reader_gateways, add_gateway);
   if (volume.has_unlisted_readers) {
-    std::ranges::for_each(directory.list_unreported_gateways(report_time), add_gateway);
+    std::ranges::for_each(directory.list_unreported_gateways(volume.reader_time), add_gateway);
   }
   return gateways;
 }
 
 }  // namespace
 
-void apply_session_report(const ChainTable& chains, VolumeState& volume,
+void apply_session_report(const ChainTable& chains, VolumeState& volume, NodeId server,
                           const proto::ReplicaStatus& status) {
+  const proto::Volume& record = volume.record.volume();
+  if (status.prepared_epoch() >= record.epoch() &&
+      std::ranges::count(list_certain_members(chains, volume), server) != 0) {
+    volume.member_report_time = chains.get_time();
+    if (includes_every_commit(record, server, status)) {
+      volume.client_report_time = volume.member_report_time;
+    }
+  }
   const std::pair<Epoch, LogIndex> position(status.activated_epoch(), status.commit_index());
   if (position < volume.session_position) {
     return;
@@ -61,11 +65,13 @@ void apply_session_report(const ChainTable& chains, VolumeState& volume,
   const auto reader_gateways =
       status.reader_gateways() | std::views::transform([](std::uint32_t id) { return NodeId{id}; });
   if (!std::ranges::equal(volume.reader_gateways, reader_gateways) ||
+      volume.newest_reader_number != status.newest_reader_number() ||
       volume.has_unlisted_readers != status.has_unlisted_readers()) {
     volume.reader_gateways.clear();
     std::ranges::copy(reader_gateways, std::back_inserter(volume.reader_gateways));
     volume.reader_time = chains.get_time();
   }
+  volume.newest_reader_number = status.newest_reader_number();
   volume.has_unlisted_readers = status.has_unlisted_readers();
   volume.is_reader_list_full = status.is_reader_list_full();
   volume.owner_gateway = NodeId{status.owner().gateway()};
@@ -98,41 +104,48 @@ std::vector<NodeId> list_attached_gateways(const ChainTable& chains, const Volum
   return gateways;
 }
 
-Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume) {
-  if (volume.has_unlisted_readers && volume.is_reader_list_full &&
-      !volume.record.volume().is_deleted()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {} may be attached: since its last writer, it has had clients on "
-                      "more gateways than its servers record; use --force to continue anyway",
-                      quote_text(volume.record.volume().spec().name()));
-  }
-  const bool is_known = is_owner_known(chains, volume);
-  const TimePoint report_time = chains.get_time() - kMaxGatewayReportAge;
-  const std::vector<NodeId> gateways = is_known
-                                           ? list_lost_client_gateways(chains, volume, report_time)
-                                           : chains.gateways.list_unreported_gateways(report_time);
-  if (gateways.empty() || volume.record.volume().is_deleted()) {
-    return {};
-  }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "volume {} may be attached: {}, and there is no report from {}; use --force to "
-                    "continue anyway",
-                    quote_text(volume.record.volume().spec().name()),
-                    is_known ? "it had a client" : "no server of its chain is reachable",
-                    fmt::join(gateways, ", "));
-}
-
-ServerList list_last_members(const VolumeState& volume) {
+ServerList list_reporting_members(const ChainTable& chains, const VolumeState& volume) {
   ServerList servers;
-  for (const proto::Member& member : volume.record.volume().members()) {
-    // The head may have completed a delegated change, and then the chain works without the others.
-    if (!volume.change || !volume.change->is_delegated ||
-        std::ranges::count(volume.change->members, NodeId{member.server()},
-                           &PlannedMember::server) != 0) {
-      servers.push_back(NodeId{member.server()});
+  for (const NodeId server : list_certain_members(chains, volume)) {
+    if (const ReplicaState* replica = find_replica(volume, server);
+        replica != nullptr && replica->prepared_epoch >= volume.record.volume().epoch() &&
+        is_commandable(chains.get_server(server))) {
+      servers.push_back(server);
     }
   }
   return servers;
+}
+
+Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume,
+                                TimePoint query_time) {
+  const auto make_refusal = [&](std::string_view reason) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume {} may be attached: {}",
+                      quote_text(volume.record.volume().spec().name()), reason);
+  };
+  if (volume.has_unlisted_readers && volume.is_reader_list_full) {
+    return make_refusal(
+        "since its last writer, it has had clients on more gateways than its servers record");
+  }
+  if (const std::vector<NodeId> gateways = list_lost_client_gateways(chains, volume);
+      !gateways.empty()) {
+    return make_refusal(
+        fmt::format("it had a client, and there is no report from {}", fmt::join(gateways, ", ")));
+  }
+  if (volume.client_report_time > query_time) {
+    return {};
+  }
+  if (const ServerList servers = list_reporting_members(chains, volume);
+      !servers.empty() && volume.member_report_time <= query_time) {
+    return make_refusal(fmt::format("there is no answer from {}", fmt::join(servers, ", ")));
+  }
+  if (const std::vector<NodeId> gateways = chains.gateways.list_unreported_gateways(query_time);
+      !gateways.empty()) {
+    return make_refusal(
+        fmt::format("no server of its chain is reachable{}, and there is no report from {}",
+                    volume.member_report_time > query_time ? " with its whole log" : "",
+                    fmt::join(gateways, ", ")));
+  }
+  return {};
 }
 
 }  // namespace catena::config

@@ -251,15 +251,6 @@ void evict_link_end(ChainTable& chains, VolumeState& volume, const ServerState& 
   }
 }
 
-// A witness that has kept running may have missed the successor.
-proto::SealReport limit_freshness(proto::SealReport report, proto::Freshness limit) {
-  report.clear_first_prepared_epoch();
-  if (is_less_fresh(limit, report.status().freshness())) {
-    report.mutable_status()->set_freshness(limit);
-  }
-  return report;
-}
-
 void commit_activation(ChainTable& chains, VolumeState& volume) {
   for (const Participant& member : volume.change->coordinator.get_members()) {
     CATENA_CHECK(member.report, "volume={} activates {}, which was not sealed", volume.id,

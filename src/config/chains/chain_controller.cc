@@ -1,6 +1,8 @@
 #include "config/chains/chain_controller.h"
 
+#include "config/chains/attachments.h"
 #include "config/chains/chain_change.h"
+#include "config/chains/chain_members.h"
 #include "config/chains/commit_query.h"
 #include "config/chains/dropped_replicas.h"
 #include "config/chains/inventory.h"
@@ -56,6 +58,11 @@ void ChainController::handle_server_change(const ServerState& server) {
     return;
   }
   chains_.publish_server(server);
+  if (chains_.exclusion.participants.contains(server.id)) {
+    for (const VolumeId id : list_possible_volumes(chains_, server.id)) {
+      chains_.queue.push(chains_.get_volume(id));
+    }
+  }
   const bool is_available = is_commandable(server);
   for_each_prefetched(chains_.get_inventory(server.id).volumes, std::identity(),
                       make_prefetcher(chains_, PrefetchPurpose::kQueueing), [&](VolumeId id) {
@@ -127,6 +134,14 @@ void ChainController::request_working_chain(VolumeId id, TimePoint start_time) {
   stall_reports_.handle_report(NodeId::kNone, volume, stall);
 }
 
+void ChainController::request_client_reports(VolumeId id) {
+  if (const VolumeState* volume = chains_.find_volume(id)) {
+    for (const NodeId server : list_reporting_members(chains_, *volume)) {
+      chains_.request_status(server, id);
+    }
+  }
+}
+
 void ChainController::confirm_witness(VolumeId id, NodeId server, Confirmation confirmation) {
   VolumeState& volume = chains_.get_volume(id);
   volume.confirmed_witness = server;
@@ -135,7 +150,7 @@ void ChainController::confirm_witness(VolumeId id, NodeId server, Confirmation c
 }
 
 void ChainController::handle_server_skip(NodeId server) {
-  for (const VolumeId id : chains_.get_inventory(server).volumes) {
+  for (const VolumeId id : list_possible_volumes(chains_, server)) {
     if (survey_witnesses(chains_, chains_.get_volume(id)).is_resumed_by_skip()) {
       chains_.blockers.erase(id);
     }

@@ -97,6 +97,8 @@ class ChainController {
   void delete_volume(VolumeId id);
   // Has the chain repaired as if guest I/O had waited for it since `start_time`.
   void request_working_chain(VolumeId id, TimePoint start_time);
+  // Asks the members for the statuses that check_unreported_clients needs.
+  void request_client_reports(VolumeId id);
   // Ends the wait for other members than `server`, until the next epoch or election.
   void confirm_witness(VolumeId id, NodeId server, Confirmation confirmation);
   // The record of `server` has just been marked as skipped.

@@ -70,6 +70,18 @@ ServerList list_outdated_members(const VolumeState& volume, const proto::ChainDe
   return servers;
 }
 
+// The deletion of a replica that has left the chain does not stop it, so it releases no name.
+void narrow_last_members(ChainTable& chains, const VolumeState& volume,
+                         const proto::ChainDecision& decision) {
+  chains.change_volume(volume, [&](proto::VolumeRecord& record) {
+    const auto leaving = std::ranges::remove_if(*record.mutable_last_members(), [&](auto server) {
+      return std::ranges::count(decision.members(), server, &proto::Member::server) == 0;
+    });
+    record.mutable_last_members()->erase(leaving.begin(), leaving.end());
+    return leaving.empty() ? VolumeWrite::kNone : VolumeWrite::kPrompt;
+  });
+}
+
 }  // namespace
 
 void start_background_change(ChainTable& chains, VolumeState& volume, const PlannedChain& members) {
@@ -82,6 +94,10 @@ void start_background_change(ChainTable& chains, VolumeState& volume, const Plan
   ChainChange& change = *volume.change;
   change.is_delegated = true;
   volume.is_sealed = false;
+  volume.delegation = std::make_unique<Delegation>(volume.record.volume().epoch());
+  for (const PlannedMember& member : members) {
+    volume.delegation->members.push_back(member.server);
+  }
   allocate_epoch(chains, volume);  // In which the old members continue if a joining server fails.
   for (Participant& participant : change.coordinator.get_participants()) {
     participant.incarnation = chains.get_server(participant.server).heartbeat.incarnation();
@@ -112,6 +128,12 @@ void advance_delegated_change(ChainTable& chains, VolumeState& volume) {
 void handle_decision(ChainTable& chains, VolumeState& volume,
                      const proto::ChainDecision& decision) {
   if (decision.previous_epoch() != volume.record.volume().epoch()) {
+    return;
+  }
+  if (volume.record.volume().is_deleted()) {
+    if (!decision.is_exclusion() && is_well_formed(decision)) {
+      narrow_last_members(chains, volume, decision);
+    }
     return;
   }
   if (decision.is_exclusion()) {
@@ -156,6 +178,7 @@ void adopt_decision(ChainTable& chains, VolumeState& volume) {
                                       volume.change->is_delegated &&
                                       decision->epoch() >= volume.change->coordinator.get_epoch();
   finish_change(chains, volume, *decision);
+  volume.delegation.reset();
   if (is_first_after_rebuild) {
     // No replica has committed more of the previous epoch than its members had at their seals.
     proto::Rollback rollback;

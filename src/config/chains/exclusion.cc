@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/chains/chain_table.h"
+#include "wire/stamp.h"
 
 namespace catena::config {
 namespace {
@@ -112,11 +113,23 @@ std::optional<proto::Freshness> find_freshness_limit(const ChainTable& chains,
   if (members.empty() || is_successor_awaited(chains, volume)) {
     return std::nullopt;
   }
+  const auto is_awaited = [&](NodeId id) {
+    return awaits_missing_members && !is_skipped(chains.get_server(id));
+  };
   const bool is_proven =
       std::ranges::any_of(members,
                           [&](NodeId id) { return has_fresh_report(chains, volume, id); }) &&
-      (!awaits_missing_members || list_missing_successor_members(chains, volume).empty());
+      std::ranges::none_of(list_missing_successor_members(chains, volume), is_awaited);
   return is_proven ? proto::FRESH : proto::STALE;
+}
+
+// A witness that has kept running may have missed the successor.
+proto::SealReport limit_freshness(proto::SealReport report, proto::Freshness limit) {
+  report.clear_first_prepared_epoch();
+  if (is_less_fresh(limit, report.status().freshness())) {
+    report.mutable_status()->set_freshness(limit);
+  }
+  return report;
 }
 
 }  // namespace catena::config

@@ -53,9 +53,13 @@ bool is_successor_adoptable(const ChainTable& chains, const VolumeState& volume)
 ServerList list_missing_successor_members(const ChainTable& chains, const VolumeState& volume);
 
 // Returns nullopt unless the successor is open or was given up without a running member, and is not
-// awaited. A running witness then proves nothing, and none is fresher than the result.
+// awaited. A running witness then proves nothing, and none is fresher than the result. A missing
+// member that is skipped is never awaited.
 std::optional<proto::Freshness> find_freshness_limit(const ChainTable& chains,
                                                      const VolumeState& volume,
                                                      bool awaits_missing_members);
+
+// Returns `report` as it counts under such a limit.
+proto::SealReport limit_freshness(proto::SealReport report, proto::Freshness limit);
 
 }  // namespace catena::config

@@ -87,7 +87,7 @@ VolumeState* apply_status(ChainTable& chains, const ServerState& server,
     return volume;
   }
   check_replica_history(chains, *volume, server.id, status);
-  apply_session_report(chains, *volume, status);
+  apply_session_report(chains, *volume, server.id, status);
   const ReplicaState previous = *replica;
   *replica = {.server = server.id,
               .is_full = status.gaps().empty(),

@@ -142,6 +142,11 @@ ServerList list_unreachable_holders(ChainTable& chains, const VolumeState& volum
   };
   add_servers(record.members());
   add_servers(record.retained());
+  for (const NodeId server : list_missing_successor_members(chains, volume)) {
+    if (std::ranges::count(servers, server) == 0) {
+      servers.push_back(server);
+    }
+  }
   // The record of a rebuild may predate a move to the servers that it missed.
   for (const NodeId server : list_unheard_servers(chains)) {
     if (volume.record.is_rebuilt() && std::ranges::count(servers, server) == 0) {
@@ -206,6 +211,11 @@ class Salvage {
     write_report(volume, plan);
     if (!request_.accept_loss()) {
       return true;
+    }
+    // A gateway reports once a second.
+    if (!request_.force() && !check_clients(volume) &&
+        chains_.get_time() < deadline_ - kSalvageTimeout + 2s) {
+      return false;
     }
     CATENA_RETURN_IF_ERROR(check_preconditions(volume, plan));
     volume.retry_time = kDistantPast;
@@ -289,7 +299,15 @@ class Salvage {
           "stop the guest, or use --force",
           fmt::join(gateways, ", "));
     }
-    return request_.force() ? Status() : check_unreported_clients(chains_, volume);
+    return request_.force() ? Status() : check_clients(volume);
+  }
+
+  Status check_clients(const VolumeState& volume) {
+    Status status = check_unreported_clients(chains_, volume, deadline_ - kSalvageTimeout);
+    if (!status) {
+      status.error().message += "; use --force to continue anyway";
+    }
+    return status;
   }
 
   Result<PlannedChain> choose_members(const VolumeState& volume, const SalvagePlan& plan) {

@@ -54,6 +54,12 @@ struct ChainChange {
   std::optional<proto::Freshness> freshness_limit;  // See find_freshness_limit.
 };
 
+// The last change that this leader has delegated. The head may finish it even if it is abandoned.
+struct Delegation {
+  Epoch previous_epoch = 0;
+  ServerList members;
+};
+
 // Guest I/O that waits in the last active epoch.
 struct Stall {
   TimePoint start_time = kNever;
@@ -94,8 +100,9 @@ struct VolumeState {
   bool is_irregular = false;  // See ChainTable::get_irregular_volumes.
 
   std::unique_ptr<proto::ChainDecision> decision;  // Reported, and not adopted yet.
-  Epoch proposed_epoch = 0;                        // The highest of this leadership.
-  bool is_sealed = false;                          // A change of the last active epoch was started.
+  std::unique_ptr<Delegation> delegation;
+  Epoch proposed_epoch = 0;  // The highest of this leadership.
+  bool is_sealed = false;    // A change of the last active epoch was started.
   TimePoint activation_time = kDistantPast;
   TimePoint retry_time = kDistantPast;  // No change starts earlier.
   Backoff retry_backoff{50ms, 2s};
@@ -116,6 +123,11 @@ struct VolumeState {
   absl::InlinedVector<NodeId, 2> reader_gateways;  // This and the next two: see ReplicaStatus.
   bool has_unlisted_readers = false;
   bool is_reader_list_full = false;
+  std::uint64_t newest_reader_number = 0;
+  // When a certain member has last sent a status, and when one has sent one that was sure to
+  // include every committed record. See list_certain_members.
+  TimePoint member_report_time = kDistantPast;
+  TimePoint client_report_time = kDistantPast;
   TimePoint reader_time = kDistantPast;  // When the readers were last seen to change.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.

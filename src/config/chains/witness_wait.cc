@@ -6,6 +6,8 @@
 #include <ranges>
 
 #include "config/catalog/missed_servers.h"
+#include "config/chains/chain_members.h"
+#include "config/chains/chain_planner.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 
@@ -32,18 +34,88 @@ std::string describe_incomplete_log(const VolumeState& volume) {
                      damaged->server);
 }
 
-void add_missing_successor_members(const ChainTable& chains, const VolumeState& volume,
-                                   NodeId removed_server, WitnessSurvey& survey) {
-  for (const NodeId server : list_missing_successor_members(chains, volume)) {
+// Returns the members of the last active epoch as a change would find them now.
+std::vector<Participant> predict_participants(const ChainTable& chains, const VolumeState& volume,
+                                              NodeId removed_server) {
+  const proto::Volume& record = volume.record.volume();
+  std::vector<Participant> participants;
+  for (const proto::Member& member : record.members()) {
+    const ServerState& server = chains.get_server(NodeId{member.server()});
+    const bool is_removed =
+        server.id == removed_server || server.record.mode() == proto::ServerRecord::REMOVED;
+    Participant& participant = participants.emplace_back(
+        Participant{.server = server.id,
+                    .was_member = true,
+                    .is_disk_lost = is_removed || is_disk_gone(server, member.disk_id()),
+                    .is_removed = is_removed});
+    if (participant.is_disk_lost || !is_commandable(server)) {
+      continue;
+    }
+    proto::SealReport& report = participant.report.emplace();
+    if (const ReplicaState* replica = find_replica(volume, server.id)) {
+      const bool is_running = replica->active_epoch >= record.epoch();
+      report.set_first_prepared_epoch(is_running ? record.epoch() : 0);
+      proto::ReplicaStatus& status = *report.mutable_status();
+      status.set_prepared_epoch(replica->prepared_epoch);
+      status.set_last_index(replica->last_index);
+      status.set_dropped_last_index(replica->has_dropped_records ? UINT64_MAX : 0);
+      status.set_freshness(is_running ? proto::FRESH : replica->freshness);
+    }
+  }
+  return participants;
+}
+
+bool has_reachable_copy(const ChainTable& chains, const VolumeState& volume) {
+  return std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
+    return member.is_full() && get_member_state(chains, volume, member) >= MemberState::kInactive;
+  });
+}
+
+// Asks the rule of the chain change what each command would achieve with `participants`.
+WitnessSurvey evaluate_witnesses(const ChainTable& chains, const VolumeState& volume,
+                                 std::vector<Participant> participants, NodeId removed_server) {
+  const proto::Volume& record = volume.record.volume();
+  const auto limit = find_freshness_limit(chains, volume, /*awaits_missing_members=*/false);
+  WitnessSurvey survey{.is_stale = true};
+  const auto add_missing = [&](NodeId server) {
     if (server != removed_server && std::ranges::count(survey.missing, server) == 0) {
       survey.missing.push_back(server);
     }
+  };
+  for (Participant& participant : participants) {
+    if (participant.report && limit) {
+      participant.report = limit_freshness(*std::move(participant.report), *limit);
+    }
+    participant.is_skipped = true;
+    participant.confirmation = Confirmation::kIfFresh;
+    if (participant.report && is_witness(participant, record.epoch())) {
+      survey.witnesses.push_back(participant.server);
+      survey.is_stale &= participant.report->status().freshness() == proto::STALE;
+    } else if (is_missing_member(participant)) {
+      add_missing(participant.server);
+    }
   }
+  if (limit) {
+    std::ranges::for_each(list_missing_successor_members(chains, volume), add_missing);
+  }
+  if (may_have_moved(chains, volume)) {
+    std::ranges::for_each(list_unheard_servers(chains), add_missing);
+    return survey;
+  }
+  const LogIndex known_index = get_known_commit_index(volume);
+  survey.is_proven = has_complete_log(participants, record.epoch(), known_index);
+  survey.may_skip = !survey.missing.empty() && has_reachable_copy(chains, volume) &&
+                    !has_running_witness(participants, record.epoch()) &&
+                    has_enough_witnesses(participants, record.epoch(), known_index);
+  survey.are_missing_skipped = std::ranges::all_of(
+      survey.missing, [&](NodeId server) { return is_skipped(chains.get_server(server)); });
+  return survey;
 }
 
 // All witnesses have restarted. `reason` is empty unless their log is known to be incomplete.
-Blocker describe_witness_wait(const proto::Volume& record, const WitnessSurvey& survey,
-                              std::string reason) {
+Blocker describe_witness_wait(const ChainTable& chains, const VolumeState& volume,
+                              const WitnessSurvey& survey, std::string reason) {
+  const proto::Volume& record = volume.record.volume();
   const auto& [witnesses, missing, is_proven, is_stale, may_skip, are_missing_skipped] = survey;
   const std::string awaited = missing.empty() ? "the original disk of another member"
                                               : fmt::format("{}", fmt::join(missing, " and "));
@@ -55,6 +127,13 @@ Blocker describe_witness_wait(const proto::Volume& record, const WitnessSurvey& 
     return {fmt::format("no reachable server holds the latest writes; waiting for {}", awaited)};
   }
   const std::string_view option = is_proven ? "" : " --accept-loss";
+  if (is_proven && !missing.empty() && std::ssize(witnesses) >= kMinRestartedWitnessCount &&
+      !has_reachable_copy(chains, volume)) {
+    return {fmt::format("no reachable member has a full copy; waiting for {}", awaited)};
+  }
+  if (!may_skip && find_freshness_limit(chains, volume, true) == proto::STALE) {
+    reason = "the chain may have continued on servers that have not reported";
+  }
   if (reason.empty() && is_stale) {
     reason = "the reachable members run on old copies of their disks";
   }
@@ -78,50 +157,24 @@ Blocker describe_witness_wait(const proto::Volume& record, const WitnessSurvey& 
 
 WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volume,
                                NodeId removed_server) {
-  const proto::Volume& record = volume.record.volume();
-  WitnessSurvey survey{.is_stale = true};
-  int fresh_witness_count = 0;
-  LogIndex last_index = 0;
-  for (const proto::Member& member : record.members()) {
-    const ServerState& server = chains.get_server(NodeId{member.server()});
-    const ReplicaState* replica = find_replica(volume, server.id);
-    if (server.id == removed_server || is_disk_gone(server, member.disk_id())) {
-      continue;
-    }
-    if (!is_commandable(server)) {
-      survey.missing.push_back(server.id);
-    } else if (replica != nullptr && replica->prepared_epoch >= record.epoch()) {
-      survey.witnesses.push_back(server.id);
-      survey.is_proven |= replica->active_epoch >= record.epoch();
-      survey.is_stale &= replica->freshness == proto::STALE;
-      fresh_witness_count +=
-          replica->freshness == proto::FRESH && !replica->has_dropped_records ? 1 : 0;
-      last_index = std::max(last_index, replica->last_index);
+  return evaluate_witnesses(chains, volume, predict_participants(chains, volume, removed_server),
+                            removed_server);
+}
+
+std::vector<VolumeId> list_dependent_successors(const ChainTable& chains, NodeId server) {
+  std::vector<VolumeId> ids;
+  for (const VolumeId id : list_possible_volumes(chains, server)) {
+    const VolumeState& volume = chains.get_volume(id);
+    if (list_missing_successor_members(chains, volume) == ServerList{server} &&
+        find_freshness_limit(chains, volume, /*awaits_missing_members=*/false) == proto::STALE) {
+      ids.push_back(id);
     }
   }
-  const bool has_known_writes = last_index >= get_known_commit_index(volume);
-  survey.may_skip = !survey.is_proven && !survey.missing.empty() && has_known_writes &&
-                    fresh_witness_count >= kMinRestartedWitnessCount;
-  survey.are_missing_skipped = std::ranges::all_of(
-      survey.missing, [&](NodeId server) { return is_skipped(chains.get_server(server)); });
-  survey.is_proven |= fresh_witness_count != 0 && has_known_writes;
-  if (const auto limit = find_freshness_limit(chains, volume, /*awaits_missing_members=*/false)) {
-    survey.is_proven &= limit == proto::FRESH;
-    survey.may_skip &= limit == proto::FRESH;
-    add_missing_successor_members(chains, volume, removed_server, survey);
-  }
-  if (may_have_moved(chains, volume)) {
-    survey.is_proven = survey.may_skip = false;
-    std::ranges::copy_if(
-        list_unheard_servers(chains), std::back_inserter(survey.missing), [&](NodeId server) {
-          return server != removed_server && find_member(record, server) == nullptr;
-        });
-  }
-  return survey;
+  return ids;
 }
 
 std::vector<VolumeId> list_unproven_volumes(const ChainTable& chains, const ServerState& server) {
-  absl::btree_set<VolumeId> candidates = chains.get_inventory(server.id).volumes;
+  absl::btree_set<VolumeId> candidates = list_possible_volumes(chains, server.id);
   if (is_missed_server(server.record)) {
     std::ranges::copy(chains.blockers | std::views::keys,
                       std::inserter(candidates, candidates.end()));
@@ -130,8 +183,10 @@ std::vector<VolumeId> list_unproven_volumes(const ChainTable& chains, const Serv
   for (const VolumeId id : candidates) {
     const VolumeState& volume = chains.get_volume(id);
     const proto::Member* member = find_member(volume.record.volume(), server.id);
-    const bool may_know_more = (member != nullptr && !is_disk_gone(server, member->disk_id())) ||
-                               (is_missed_server(server.record) && may_have_moved(chains, volume));
+    const bool may_know_more =
+        (member != nullptr && !is_disk_gone(server, member->disk_id())) ||
+        std::ranges::count(list_missing_successor_members(chains, volume), server.id) != 0 ||
+        (is_missed_server(server.record) && may_have_moved(chains, volume));
     if (!may_know_more || volume.record.volume().epoch() == 0) {
       continue;
     }
@@ -144,42 +199,32 @@ std::vector<VolumeId> list_unproven_volumes(const ChainTable& chains, const Serv
 }
 
 Blocker describe_missing_witness(const ChainTable& chains, const VolumeState& volume) {
-  const proto::Volume& record = volume.record.volume();
-  const auto participants = volume.change->coordinator.get_participants();
-  WitnessSurvey survey{
-      .is_proven = has_fresh_log(participants, record.epoch(), get_known_commit_index(volume)) &&
-                   !may_have_moved(chains, volume),
-      .is_stale = true};
-  for (const Participant& participant : participants) {
-    if (participant.report && is_witness(participant, record.epoch())) {
-      survey.witnesses.push_back(participant.server);
-      survey.is_stale &= participant.report->status().freshness() == proto::STALE;
-    } else if (is_missing_member(participant)) {
-      survey.missing.push_back(participant.server);
+  const auto reported = volume.change->coordinator.get_participants();
+  std::vector<Participant> participants(reported.begin(), reported.end());
+  // A command may raise the limit that the change has applied.
+  for (Participant& participant : participants) {
+    if (const ReplicaState* replica = find_replica(volume, participant.server);
+        participant.report && replica != nullptr && volume.change->freshness_limit) {
+      participant.report->mutable_status()->set_freshness(replica->freshness);
     }
   }
-  if (volume.change->freshness_limit == proto::STALE) {
-    survey.is_proven = find_freshness_limit(chains, volume, false) == proto::FRESH;
-    add_missing_successor_members(chains, volume, NodeId::kNone, survey);
-    return describe_witness_wait(record, survey,
-                                 "the chain may have continued on servers that have not reported");
-  }
-  survey.may_skip = survey.is_proven && count_fresh_witnesses(participants, record.epoch()) >=
-                                            kMinRestartedWitnessCount;
-  return describe_witness_wait(record, survey,
+  const WitnessSurvey survey =
+      evaluate_witnesses(chains, volume, std::move(participants), NodeId::kNone);
+  return describe_witness_wait(chains, volume, survey,
                                survey.is_proven ? "" : describe_incomplete_log(volume));
 }
 
 std::optional<Blocker> predict_missing_witness(const ChainTable& chains,
                                                const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
+  const bool has_limit = find_freshness_limit(chains, volume, true).has_value();
   for (const proto::Member& member : record.members()) {
     const ServerState& server = chains.get_server(NodeId{member.server()});
     const ReplicaState* replica = find_replica(volume, server.id);
     // Only a process that has been sealed can have prepared the epoch.
     if (!is_disk_gone(server, member.disk_id()) &&
-        (is_unknown(server) ||
-         (is_commandable(server) && replica != nullptr && replica->sealed_epoch != 0))) {
+        (is_unknown(server) || (!has_limit && is_commandable(server) && replica != nullptr &&
+                                replica->sealed_epoch != 0))) {
       return std::nullopt;
     }
   }
@@ -188,7 +233,7 @@ std::optional<Blocker> predict_missing_witness(const ChainTable& chains,
       (survey.missing.empty() && !survey.is_stale)) {
     return std::nullopt;
   }
-  return describe_witness_wait(record, survey, {});
+  return describe_witness_wait(chains, volume, survey, {});
 }
 
 }  // namespace catena::config

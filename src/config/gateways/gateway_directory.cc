@@ -253,11 +253,6 @@ std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) c
   return list_gateways_behind([time](const Gateway& shard) { return shard.report_time < time; });
 }
 
-bool GatewayDirectory::is_unreported(NodeId gateway, TimePoint time) const {
-  return is_gateway_behind(gateway,
-                           [time](const Gateway& shard) { return shard.report_time < time; });
-}
-
 bool GatewayDirectory::has_reported_since(NodeId gateway, TimePoint time) const {
   std::uint32_t shard_count = 1;
   for (std::uint32_t shard = 0; shard < shard_count; ++shard) {

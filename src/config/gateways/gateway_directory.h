@@ -60,8 +60,6 @@ class GatewayDirectory {
   [[nodiscard]] std::vector<NodeId> list_shards() const;
   // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
   [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
-  // The same for any gateway, including one whose record is not committed.
-  [[nodiscard]] bool is_unreported(NodeId gateway, TimePoint time) const;
   // Returns whether every shard of `gateway` has reported at `time` or later, even if it is down
   // now.
   [[nodiscard]] bool has_reported_since(NodeId gateway, TimePoint time) const;

@@ -4,8 +4,8 @@
 
 namespace catena::config {
 
-std::shared_ptr<const HandoverRequests::Reply> HandoverRequests::send_request(NodeId gateway,
-                                                                              VolumeId volume) {
+std::shared_ptr<const HandoverRequests::Reply> HandoverRequests::send_request(
+    NodeId gateway, VolumeId volume, std::uint64_t owner_version) {
   std::erase_if(replies_, [](const auto& entry) { return entry.second.expired(); });
   const std::optional<NodeId> shard = directory_.find_client_shard(gateway, volume);
   if (!shard) {
@@ -14,6 +14,7 @@ std::shared_ptr<const HandoverRequests::Reply> HandoverRequests::send_request(No
   proto::Handover request;
   request.set_request_id(loop_.get_random());
   request.set_volume_id(volume);
+  request.set_owner_version(owner_version);
   send_protobuf(transport_, *shard, Lane::kBulk, MessageType::kHandover, request);
   const auto reply = std::make_shared<Reply>();
   replies_[request.request_id()] = reply;

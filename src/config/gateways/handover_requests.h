@@ -18,7 +18,8 @@ class HandoverRequests {
 
   // Returns where the reply will be stored. Returns null, and sends nothing, if `gateway` has
   // reported no client of `volume`.
-  std::shared_ptr<const Reply> send_request(NodeId gateway, VolumeId volume);
+  std::shared_ptr<const Reply> send_request(NodeId gateway, VolumeId volume,
+                                            std::uint64_t owner_version);
   void handle_reply(const proto::Handover& reply);
 
  private:

@@ -77,5 +77,28 @@ TEST_F(CommitterTest, NoCommitCoversTheIdOfAVolumeWhoseRecordIsStillQueued) {
   }
 }
 
+TEST_F(CommitterTest, OutcomeSharesTheCommitOfAChangeWithAnEarlierPosition) {
+  for (VolumeId id = 1; id <= 2 * kMaxCommitChangeCount; ++id) {
+    committer_.write(make_volume_key(id), proto::VolumeRecord());
+  }
+  const std::vector<VolumeId> ids = {1, kMaxCommitChangeCount - 2, kMaxCommitChangeCount - 1,
+                                     kMaxCommitChangeCount};
+  for (const VolumeId id : ids) {
+    committer_.run_step([&] {
+      committer_.write(make_volume_key(id), proto::VolumeRecord());
+      committer_.write_outcome(std::to_string(id), proto::RequestRecord());
+    });
+  }
+  world_.run_for(1s);
+  EXPECT_EQ(committed_count_, (2 * kMaxCommitChangeCount) + ids.size());
+  for (const MetadataBatch& batch : batches_) {
+    EXPECT_LE(batch.size(), kMaxCommitChangeCount);
+    for (const VolumeId id : ids) {
+      EXPECT_EQ(std::ranges::count(batch, make_volume_key(id), &MetadataChange::key),
+                std::ranges::count(batch, std::to_string(id), &MetadataChange::key));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace catena::config

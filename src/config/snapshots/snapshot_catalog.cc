@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "chain/snapshot_table.h"
 #include "config/catalog/missed_servers.h"
-#include "config/chains/attachments.h"
+#include "config/chains/chain_members.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/rebuild_blocker.h"
 
@@ -115,7 +115,9 @@ Status SnapshotCatalog::admit_snapshot(VolumeId id) {
   CATENA_RETURN_IF_ERROR(check_member_space(chains_.get_table(), id));
   const auto& members = catalog_.get_volume(id).volume().members();
   for (const proto::Member& member : members) {
-    CATENA_RETURN_IF_ERROR(check_slots(chains_.get_table().get_server(NodeId{member.server()})));
+    // The request stalls the chain, which then continues without an unreachable member.
+    const ServerState& server = chains_.get_table().get_server(NodeId{member.server()});
+    CATENA_RETURN_IF_ERROR(is_unreachable(server) ? Status() : check_slots(server));
   }
   for (const proto::Member& member : members) {
     creation_times_[NodeId{member.server()}].push_back(catalog_.get_time());
@@ -151,7 +153,8 @@ bool SnapshotCatalog::can_decide_deletion(VolumeId id) const {
 
 void SnapshotCatalog::delete_volume(VolumeId id) {
   if (!has_readers(id) && !(may_have_unknown_clones() && may_have_snapshots(id))) {
-    catalog_.reserve_name(id, list_last_members(chains_.get_table().get_volume(id)));
+    catalog_.reserve_name(
+        id, list_certain_members(chains_.get_table(), chains_.get_table().get_volume(id)));
     chains_.delete_volume(id);
     return;
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "config/chains/attachments.h"
+#include "config/chains/chain_members.h"
 #include "config/chains/volume_controller.h"
 #include "config/snapshots/snapshot_catalog.h"
 
@@ -42,7 +42,7 @@ bool SnapshotCatalog::advance_cleanup(VolumeId id, Cleanup& cleanup) {
   if (spec.is_hidden() && !has_readers(id) && !may_have_unknown_clones()) {
     count_probe("config.hidden_parent_deleted");
     if (has_visible_name) {
-      catalog_.reserve_name(id, list_last_members(*volume));
+      catalog_.reserve_name(id, list_certain_members(chains_.get_table(), *volume));
     }
     chains_.delete_volume(id);
     return false;

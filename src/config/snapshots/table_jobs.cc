@@ -81,7 +81,6 @@ void TableJobs::send_request(VolumeId id, Queue& queue) {
   step.request.set_term(catalog_.term);
   step.request.set_request_id(next_request_id_++);
   step.request.set_may_forget_revert(has_only_full_members(record));
-  job->has_sent_change |= step.request.has_change();
   send_protobuf(transport_, NodeId{record.members(0).server()}, Lane::kBulk,
                 MessageType::kSnapshotRequest, step.request);
   // An idle volume has no guest that asks for a chain change.

@@ -27,7 +27,6 @@ class TableJobs {
     Planner planner;
     std::optional<Status> result;  // An error of the planner, or the head's refusal of a change.
     proto::SnapshotReport report;  // The latest.
-    bool has_sent_change = false;
   };
 
   TableJobs(EventLoop& loop, Transport& transport, Catalog& catalog, ChainController& chains)

@@ -1,15 +1,7 @@
-"""Promise (docs/nbd.md, Overriding it; docs/guarantees.md): a handover lapses if a third client
-writes first, and at an attach. An outdated client never writes again.
+"""A handover that reaches its gateway late does not pass a later attachment and owner.
 
 `volume handover` fails because the target's gateway is paused or reaches no storage server. The
-operator gives up, runs `volume attach` and boots the machine anew, which writes. When the fault
-ends, the failed handover takes effect: the outdated client takes the volume from the running
-machine and overwrites its acknowledged data.
-
-Cause: the request has no deadline and no log position. The gateway keeps it
-(ClientSession::request_handover), and sets handover_index to the commit index at the time at which
-its QUERY finally succeeds (ClientSession::finish_operation), which follows the attach and the
-third client's writes.
+operator runs `volume attach` and boots the machine anew, which writes. Then the fault ends.
 """
 import time
 
@@ -22,7 +14,6 @@ from packet_filter import end_partition, list_hosts, start_partition
 SETTLE_SECONDS = 8
 
 
-@pytest.mark.open_bug("failed_handover-partition", "failed_handover-pause")
 @pytest.mark.parametrize("fault", ["partition", "pause"])
 @pytest.mark.parametrize("has_handover", [True, False], ids=["failed_handover", "control"])
 def test_outdated_client_does_not_write_after_an_attach(cluster, fault, has_handover):

@@ -1,16 +1,7 @@
-"""A snapshot command that reports a definite failure takes effect later.
+"""A snapshot command that reports a definite failure has no effect.
 
-Promise: docs/api.md, "Errors and retries": only a 504 or a missing answer may have taken effect,
-and the commands say so with "may have applied".
-
-The chain stalls after its head has appended the change. The first attempt ends after 8 s with 504,
-which the command repeats silently. The head answers no query while that record is uncommitted, so
-the second attempt has sent no change, and ends with 422 "the chain of volume v does not answer".
-The record commits when the chain resumes: a "failed" revert discards the volume's data, and a
-"failed" deletion removes the snapshot.
-
-Cause: `run_job` in src/config/api/admin_snapshots.cc takes `has_sent_change` from the current
-attempt only, and `AdminClient::send_change` drops `may_have_taken_effect` for a final error.
+The chain stalls after its head has appended the change. Later attempts of the command get no answer
+from the head, and the change commits when the chain resumes.
 """
 import pytest
 
@@ -25,7 +16,6 @@ def get_state(cluster):
     return state
 
 
-@pytest.mark.open_bug("head_runs-create", "head_runs-delete", "head_runs-revert")
 @pytest.mark.parametrize("arguments", [("revert", "v@old"), ("delete", "v@old"),
                                        ("create", "v@new")], ids=lambda each: each[0])
 @pytest.mark.parametrize("is_head_paused", [False, True], ids=["head_runs", "control"])

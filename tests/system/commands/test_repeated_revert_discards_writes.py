@@ -1,15 +1,7 @@
-"""A revert that is repeated with its idempotency key is applied twice, and discards new writes.
+"""A revert that is repeated with its idempotency key is applied once.
 
-Promise: docs/api.md: after a 504 the caller repeats the request with the same
-`Catena-Idempotency-Key`, which is safe for 5 minutes. An acknowledged write is saved.
-
-A stall of the chain makes the revert end with 504, and the revert commits when the chain resumes.
-A machine then boots from the reverted volume, writes, and stops. The repetition reverts the volume
-again and returns 200. No config leader has failed.
-
-Cause: `RevertPlanner` in src/config/api/admin_snapshots.cc recognizes its own revert only by
-`table_index_`, which lasts for one attempt. A creation stores its `request_id` in the snapshot
-table, but a revert stores none, and `RequestLog::finish_attempt` keeps nothing after a 504.
+A stall makes the first attempt end with 504, and the revert commits when the chain resumes. A
+machine then boots from the reverted volume and writes before the repetition.
 """
 import pytest
 
@@ -17,7 +9,6 @@ from admin_api import AdminApi
 from harness import make_block, require_condition
 
 
-@pytest.mark.open_bug("stall")
 @pytest.mark.parametrize("has_stall", [True, False], ids=["stall", "control"])
 def test_repeated_revert_keeps_later_writes(start_cluster, has_stall):
     cluster = start_cluster(settings=["recovery.rebalance=false"])

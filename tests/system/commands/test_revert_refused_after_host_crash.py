@@ -1,20 +1,9 @@
-"""After its owner's host has died, a refused revert gives advice that cannot be followed.
-
-Promise: a revert is refused while the volume has an owner, and an error says what to do. Silence
-must not release the owner (test_repeated_revert_releases_a_running_owner.py), so the way out is
-the operator's `volume attach`.
-
-What goes wrong: the gateway and its client are killed. Each `snapshot revert` answers that the
-process owns the volume and must be stopped, and does not name `volume attach`.
-
-Cause: the message in src/config/api/admin_snapshots.cc ignores whether the owner's gateway answers.
-"""
+"""Silence does not release an owner for a revert, so the refusal names `volume attach`."""
 import pytest
 
 from volume_support import read_first_character
 
 
-@pytest.mark.open_bug("dead_host")
 @pytest.mark.parametrize("is_gateway_killed", [True, False], ids=["dead_host", "control"])
 def test_revert_is_possible_after_the_owner_has_died(cluster, is_gateway_killed):
     cluster.run_command("volume", "create", "v", "--size", "1M")

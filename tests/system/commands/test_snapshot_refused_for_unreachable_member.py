@@ -1,16 +1,4 @@
-"""`snapshot create` fails for a volume without writes while one of its servers is down.
-
-Promise (docs/snapshots.md): the commands need a working chain, and a snapshot is refused only at
-the limits. Two full members are a working chain.
-
-One member is down, and the config leader has changed since, as when one host has both. Each
-attempt fails until a guest uses the volume or the hold-down ends. The leader answers "has not
-reported its space yet", and the command prints "the config service is unavailable".
-
-Cause: SnapshotCatalog::admit_snapshot in src/config/snapshots/snapshot_catalog.cc checks the last
-heartbeat of every member, also of an unreachable one. An idle volume keeps that member. The head
-answers the job's query at once, so TableJobs::send_request never asks for a chain change.
-"""
+"""An idle volume takes a snapshot while a member is down that the leader has never heard."""
 import os
 
 import pytest
@@ -24,7 +12,6 @@ def get_leader(cluster):
     return cluster.get_status()["config"]["leader"] if result.returncode == 0 else None
 
 
-@pytest.mark.open_bug("new_leader")
 @pytest.mark.parametrize("kills_leader", [True, False], ids=["new_leader", "control"])
 def test_idle_volume_is_snapshotted_with_one_server_down(start_cluster, kills_leader):
     cluster = start_cluster(4)

@@ -1,14 +1,7 @@
-"""After a rebuild, `volume delete` without `--force` deletes an image that a machine reads.
+"""After a rebuild, `volume delete` needs `--force` beside a reader on a gateway without a record.
 
-Promise: the deletion needs `--force` with a possible client on an unreachable gateway.
-
-What goes wrong: machines on two gateways read an image. The earlier reader's gateway is cut off
-from the config service, which is rebuilt. The later reader ends. The deletion succeeds, although
-the earlier reader still runs and reads.
-
-Cause: the owner table (src/chain/owner_table.cc) names only the newest reader's gateway. For the
-others `list_lost_client_gateways` (src/config/chains/attachments.cc) considers only the gateways
-with a record, and the rebuild restores none for a gateway that has served no writer.
+Machines on two gateways read an image. The earlier reader's gateway is cut off from the config
+service, which is rebuilt, and the later reader ends.
 """
 import time
 

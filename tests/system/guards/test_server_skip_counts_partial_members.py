@@ -1,14 +1,6 @@
-"""`server skip` reports a volume as resumable although its two fresh members are both partial.
+"""`server skip` lists a volume as blocked if its two fresh members are both partial.
 
-Promise (docs/cli.md): `server skip` resumes each volume that waits only for those servers and has
-two fresh members, and lists the other waiting volumes.
-
-Two new copies of a volume are being made when the zone loses its power, and the server with the
-only full copy does not return. The command counts the volume as resumable and does not list it. Its
-requests wait without limit. In the control the copies have finished before the power loss.
-
-Cause: `survey_witnesses` (src/config/chains/witness_wait.cc) counts partial members as fresh
-witnesses, and `make_report` (src/config/api/server_skip.cc) takes enough witnesses for enough data.
+Two new copies are being made when the zone loses its power, and the only full copy does not return.
 """
 import pytest
 
@@ -21,7 +13,6 @@ MIB = 1 << 20
 WRITE_TIMEOUT = 15
 
 
-@pytest.mark.open_bug("partial_members")
 @pytest.mark.parametrize("bandwidth, copy_count", [("100K", 1), ("200M", 3)],
                          ids=["partial_members", "control_full_members"])
 def test_skip_lists_a_volume_that_cannot_resume(start_cluster, bandwidth, copy_count):

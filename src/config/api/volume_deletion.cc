@@ -1,0 +1,136 @@
+#include "config/api/volume_deletion.h"
+
+#include "base/assign_or_return.h"
+#include "config/api/admin_volumes.h"
+#include "config/api/client_guard.h"
+#include "config/api/name_range.h"
+#include "config/snapshots/snapshot_catalog.h"
+
+namespace catena::config {
+namespace {
+
+Status check_unprotected(const proto::VolumeSpec& spec) {
+  if (spec.has_deletion_protection()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "volume {} is protected from deletion; see `catena volume update --unprotect`",
+        quote_text(spec.name()));
+  }
+  return {};
+}
+
+// Returns whether the volume is neither deleted, nor hidden under another name.
+bool holds_name(const Catalog& catalog, VolumeId id) {
+  const proto::VolumeRecord* record = catalog.find_volume(id);
+  return record != nullptr && !record->volume().is_deleted() &&
+         !is_hidden_name(record->volume().spec().name());
+}
+
+class VolumeDeletion {
+ public:
+  VolumeDeletion(const AdminContext& context, std::vector<VolumeId> ids, bool is_forced,
+                 SharedProgress progress)
+      : context_(context), ids_(std::move(ids)), progress_(std::move(progress)) {
+    if (!is_forced) {
+      guard_.emplace(context, ids_);
+    }
+  }
+
+  std::optional<AdminResult> operator()() {
+    if (guard_) {
+      const Result<bool> is_detached = guard_->check_volumes();
+      if (!is_detached) {
+        return make_error(is_detached.error().code, "{}; use --force to delete it anyway",
+                          is_detached.error().message);
+      }
+      if (!*is_detached) {
+        return std::nullopt;
+      }
+    }
+    const Status status = delete_next_volumes();
+    record_progress();
+    CATENA_RETURN_IF_ERROR(status);
+    std::erase_if(hidden_ids_, [&](VolumeId id) { return !holds_name(zone_.catalog, id); });
+    if (!hidden_ids_.empty() && zone_.get_time() - start_time_ >= kDeliveryTimeout) {
+      if (const Result<bool> wait = wait_for_chain(context_, zone_.get_volume(hidden_ids_.front()),
+                                                   start_time_, "deleted");
+          !wait) {
+        return make_error(ids_.empty() ? wait.error().code : ErrorCode::kOutcomeUnknown, "{}",
+                          wait.error().message);
+      }
+    }
+    if (!hidden_ids_.empty() || !ids_.empty()) {
+      return std::nullopt;
+    }
+    admin::Response response;
+    response.mutable_deleted()->set_deleted_count(volume_count_);
+    return response;
+  }
+
+ private:
+  Status delete_next_volumes() {
+    for (; !ids_.empty() && zone_.catalog.get_queue_length() < kMaxVolumesInProgress &&
+           context_.snapshots.can_decide_deletion(ids_.back());
+         ids_.pop_back()) {
+      const VolumeState* volume = zone_.find_volume(ids_.back());
+      if (volume == nullptr || volume->record.volume().is_deleted()) {
+        continue;
+      }
+      if (!progress_->has_effect()) {
+        CATENA_RETURN_IF_ERROR(check_unprotected(volume->record.volume().spec()));
+        // A client may have come while the earlier volumes were checked or deleted.
+        CATENA_RETURN_IF_ERROR(guard_ ? guard_->check_volume(volume->id) : Status());
+        context_.snapshots.delete_volume(volume->id);
+      }
+      last_id_ = ids_.back();
+      hidden_ids_.push_back(last_id_);
+    }
+    return {};
+  }
+
+  void record_progress() {
+    if (last_id_ != 0 && volume_count_ == 1) {
+      progress_->record_effect(last_id_);
+    } else if (last_id_ != 0) {
+      progress_->change_state([](auto& state) { state.set_has_partial_effect(true); });
+    }
+  }
+
+  const AdminContext& context_;
+  const ZoneView& zone_ = context_.zone;
+  std::vector<VolumeId> ids_;  // Not deleted yet.
+  std::size_t volume_count_ = ids_.size();
+  SharedProgress progress_;
+  std::optional<ClientGuard> guard_;
+  VolumeId last_id_ = 0;
+  std::vector<VolumeId> hidden_ids_;  // They keep their names until their members know.
+  TimePoint start_time_ = zone_.get_time();
+};
+
+}  // namespace
+
+Result<AdminOperation> start_volume_deletion(const AdminContext& context,
+                                             const admin::DeleteVolumeRequest& request,
+                                             const SharedProgress& progress) {
+  const ZoneView& zone = context.zone;
+  if (progress->has_effect()) {
+    return VolumeDeletion(context, {progress->get_volume_id()}, /*is_forced=*/true, progress);
+  }
+  CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
+  if (!request.force() && zone.catalog.term > 1 &&
+      zone.get_time() - zone.catalog.start_time < kGatewayDiscoveryTime) {
+    return make_error(ErrorCode::kUnavailable, "{} does not know yet which volumes are attached",
+                      zone.options.self);
+  }
+  // Missing names are skipped, so that an interrupted request can be repeated.
+  std::vector<VolumeId> ids = list_named_volumes(context.catalog, names);
+  if (ids.empty() && !progress->may_have_effect()) {
+    return std::unexpected(find_named_volume(zone.chains, names.get_name(0)).error());
+  }
+  for (const VolumeId id : ids) {
+    CATENA_RETURN_IF_ERROR(check_unprotected(context.catalog.get_volume(id).volume().spec()));
+  }
+  return VolumeDeletion(context, std::move(ids), request.force(), progress);
+}
+
+}  // namespace catena::config

@@ -104,6 +104,8 @@ hidden byte other;
 #define IS_SERVED(client) (clients[client].number != 0 && !clients[client].is_stopped)
 #endif
 #define IS_RUNNING(client) (IS_SERVED(client) && !clients[client].has_ended)
+#define IS_HANDOVER_VALID(number, index) \
+  (index > table.first_write_index || (index != 0 && table.min_number <= number))
 #define HAS_OTHER_OWNER (table.owner != 0 && table.owner != SELF.number)
 
 inline copy_table(target, source) {
@@ -181,7 +183,7 @@ inline handle_acquire(client, sent_token, known_version, access_index, known_han
 #ifdef MISTAKE_HANDOVER_NEVER_ENDS
   :: known_handover_index != 0 -> result = OK
 #else
-  :: known_handover_index > table.first_write_index -> result = OK
+  :: IS_HANDOVER_VALID(SELF.number, known_handover_index) -> result = OK
 #endif
   :: else ->
      if
@@ -239,14 +241,17 @@ inline monitor_write(client, sent_number) {
        table.outdated_clients = table.outdated_clients | (1 << other)
     :: else
     fi;
+    /* An earlier client is the source, unless the target has met another owner. */
+    if
+    :: clients[other].handover_source != 0 && clients[other].handover_source != client + 2 ->
+       clients[other].handover_source =
+           (client < other && !clients[other].has_met_owner -> client + 2 : 0)
+    :: else
+    fi;
     clients[other].may_be_target = clients[other].may_be_target ||
         (clients[other].has_met_owner && !clients[other].has_access &&
          table.writing_client != client + 1);
-    clients[other].has_met_owner = clients[other].number != 0;
-    if
-    :: clients[other].handover_source != client + 2 -> clients[other].handover_source = 0
-    :: else
-    fi
+    clients[other].has_met_owner = clients[other].number != 0
   }
   table.outdated_clients = table.outdated_clients & ~(1 << client);
   table.holder = client + 1;
@@ -552,7 +557,7 @@ end:
          /* Its gateway resends a write that was not acknowledged. */
          clients[other].applied_number = 0;
          if
-         :: clients[other].handover_index > table.first_write_index ->
+         :: IS_HANDOVER_VALID(clients[other].number, clients[other].handover_index) ->
             clients[other].handover_source = table.writing_client + 1
          :: else
          fi

@@ -9,6 +9,8 @@ namespace {
 // waited. After kIdleTimeout, the earlier silence no longer counts either.
 constexpr Duration kMaxCountedInterval = 1s;
 constexpr Duration kIdleTimeout = 20s;
+// After this long without a query, the owner gets kAccessTimeout to answer one.
+constexpr Duration kStaleSilenceAge = 5s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 constexpr int kRetryDelayDivisor = 4;
@@ -31,6 +33,9 @@ void OwnerMonitor::record_wait(const OwnerTable::State& state, TimePoint now) {
     waiters_.clear();
   } else {
     elapsed_ += std::min(interval, kMaxCountedInterval);
+    if (interval >= kStaleSilenceAge) {
+      answer_time_ = std::max(answer_time_, elapsed_ - (kExpiryTimeout - kAccessTimeout));
+    }
   }
   if (std::exchange(last_write_index_, state.last_write_index) != state.last_write_index) {
     answer_time_ = elapsed_;
@@ -61,7 +66,9 @@ OwnerMonitor::Verdict OwnerMonitor::take_verdict(std::uint64_t client_number) {
     return Verdict::kUnknown;
   }
   const bool is_alive = alive_query_number_ >= entry->second.first_query_number;
-  if (!is_alive && elapsed_ - std::max(entry->second.start_time, answer_time_) < kAccessTimeout) {
+  const Duration progress_time = std::max(entry->second.start_time, answer_time_);
+  if (!is_alive && elapsed_ - std::max(progress_time, ending_time_) < kAccessTimeout &&
+      elapsed_ - progress_time < kEndingTimeout) {
     return Verdict::kUnknown;
   }
   waiters_.erase(entry);
@@ -86,7 +93,7 @@ void OwnerMonitor::handle_answer(const proto::OwnerQuery& answer) {
       answer.query_number() > query_count_ || answer.state() == proto::OwnerQuery::UNKNOWN) {
     return;
   }
-  answer_time_ = elapsed_;
+  (answer.state() == proto::OwnerQuery::ENDING ? ending_time_ : answer_time_) = elapsed_;
   has_answered_ = true;
   has_ended_ |= answer.state() == proto::OwnerQuery::ENDED;
   if (answer.state() == proto::OwnerQuery::ALIVE) {

@@ -15,12 +15,14 @@ class OwnerMonitor {
  public:
   static constexpr Duration kExpiryTimeout = 30s;
   static constexpr Duration kAccessTimeout = 2s;
+  // How long a first access waits for an owner that has given the volume up and does not write.
+  static constexpr Duration kEndingTimeout = 10s;
   static constexpr std::size_t kMaxWaiterCount = 256;
 
   enum class Verdict : std::uint8_t {
     kUnknown,
     kAlive,   // It has run since the client began to wait.
-    kSilent,  // Its gateway has not answered for kAccessTimeout since then.
+    kSilent,  // Its gateway has not answered for kAccessTimeout since then; see also above.
     kEnded,
   };
 
@@ -29,7 +31,8 @@ class OwnerMonitor {
   // Continues the count of an earlier head, unless the owner has answered this one.
   void inherit_silence(Duration silence);
   [[nodiscard]] Duration get_silence() const { return elapsed_ - answer_time_; }
-  // Returns whether the owner has ended, or its gateway has not answered for kExpiryTimeout.
+  // Returns whether the owner has ended, or has neither written nor been reported alive for
+  // kExpiryTimeout.
   [[nodiscard]] bool should_release(bool never_expires) const {
     return has_ended_ || (!never_expires && get_silence() >= kExpiryTimeout);
   }
@@ -54,8 +57,9 @@ class OwnerMonitor {
   LogIndex last_write_index_ = 0;
 
   TimePoint last_wait_time_;
-  Duration elapsed_{};  // While clients have waited. It is the clock of the times below.
-  Duration answer_time_{};
+  Duration elapsed_{};      // While clients have waited. It is the clock of the times below.
+  Duration answer_time_{};  // Of the last write or ALIVE.
+  Duration ending_time_{};  // Of the last ENDING.
   Duration backoff_start_time_{};
   Duration next_query_time_{};
 

@@ -94,9 +94,11 @@ class OwnerTable {
   [[nodiscard]] const State& get_state() const { return state_; }
   // Returns whether the client may have a view of the volume that another client has overwritten.
   [[nodiscard]] bool is_outdated(std::uint64_t client_number, LogIndex first_access_index) const;
-  // Returns whether no other client has begun to write after `handover_index`, which may be 0.
-  [[nodiscard]] bool is_handover_valid(LogIndex handover_index) const {
-    return handover_index != 0 && state_.first_write_index <= handover_index;
+  // Returns whether no third client has begun to write after `handover_index`, which may be 0. One
+  // that does not outdate the client by its order is the source of its migration.
+  [[nodiscard]] bool is_handover_valid(std::uint64_t client_number, LogIndex handover_index) const {
+    return handover_index != 0 && (state_.first_write_index <= handover_index ||
+                                   state_.min_client_number <= client_number);
   }
   [[nodiscard]] std::uint64_t get_imported_number(NodeId gateway, std::uint32_t client,
                                                   std::uint32_t generation) const;

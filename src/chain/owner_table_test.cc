@@ -97,7 +97,7 @@ TEST_F(OwnerTableTest, AttachChangesNothingOnTheOwnersGatewayAndOtherwiseOutdate
   EXPECT_EQ(table_.get_state().owner.number, 0);
   EXPECT_TRUE(table_.is_outdated(owner, index_));
   EXPECT_TRUE(table_.is_outdated(waiting, index_));
-  EXPECT_FALSE(table_.is_handover_valid(handover_index));
+  EXPECT_FALSE(table_.is_handover_valid(waiting, handover_index));
   EXPECT_TRUE(table_.has_applied(make_write(owner, 1)));
   const std::uint64_t booted = open_client();
   EXPECT_FALSE(table_.is_outdated(booted, index_));

@@ -16,6 +16,8 @@ namespace {
 using proto::OwnershipReply;
 using proto::OwnershipRequest;
 
+constexpr Duration kMaxUnconfirmedSilence = 1s;
+
 bool is_copy(const OwnershipRequest& left, const OwnershipRequest& right) {
   return left.gateway() == right.gateway() && left.request_id() == right.request_id() &&
          left.table_version() == right.table_version();
@@ -220,6 +222,11 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
   }
   if (reply.result() == OwnershipReply::HELD) {
     query_owner();
+    // The reply waits for this record, so a head that is cut off stops counting the silence.
+    if (std::chrono::abs(monitor_.get_silence() - confirmed_silence_) >= kMaxUnconfirmedSilence) {
+      confirmed_silence_ = monitor_.get_silence();
+      append_tag(OwnerTag{.kind = RecordKind::kBarrier});
+    }
     reply.set_owner_silence_ms(static_cast<std::uint32_t>(monitor_.get_silence() / 1ms));
     reply.set_retry_after_ms(static_cast<std::uint32_t>(monitor_.get_retry_delay() / 1ms));
   }
@@ -282,7 +289,7 @@ OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipReques
       state.acquire_index != 0) {
     return OwnershipReply::OK;
   }
-  if (state.owner.number != number && !table_.is_handover_valid(request.handover_index())) {
+  if (state.owner.number != number && !table_.is_handover_valid(number, request.handover_index())) {
     if (table_.is_outdated(number, request.first_access_index())) {
       count_probe("chain.outdated_client_refused");
       return OwnershipReply::OUTDATED;

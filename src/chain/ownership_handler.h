@@ -73,6 +73,7 @@ class OwnershipHandler {
   Replicator& replicator_;
 
   OwnerMonitor monitor_;
+  Duration confirmed_silence_{};  // The owner's, when a record last tested the chain.
   OwnerTable table_;
   std::list<Entry> queue_;
   std::list<Entry> executed_;  // Their replies wait for a commit.

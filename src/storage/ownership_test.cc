@@ -216,6 +216,39 @@ TEST_F(OwnershipTest, NewHeadAsksTheOwnerItselfWhateverSilenceItInherits) {
   EXPECT_EQ(reply_.result(), OwnershipReply::HELD);
 }
 
+TEST_F(OwnershipTest, EndingOwnerThatDoesNotWriteHoldsAnAccessOnlyForItsTimeout) {
+  OwnershipRequest owner = open_client();
+  acquire_and_write(owner);
+  OwnershipRequest reader = open_client();
+  const Duration start_time = get_world().get_time();
+  while (send(reader, OwnershipRequest::ACCESS) == OwnershipReply::HELD) {
+    ASSERT_LT(get_world().get_time() - start_time, OwnerMonitor::kEndingTimeout + 2s);
+    answer_query(OwnerQuery::ENDING);
+    get_world().run_for(500ms);
+  }
+  EXPECT_GE(get_world().get_time() - start_time, OwnerMonitor::kEndingTimeout);
+}
+
+TEST_F(OwnershipTest, HeadCountsTheOwnersSilenceOnlyWhileItsChainCommits) {
+  OwnershipRequest owner = open_client();
+  acquire_and_write(owner);
+  OwnershipRequest second = open_client();
+  wait_while_held(second, OwnershipRequest::ACQUIRE, 2s);
+  destroy_server(kTail);
+  get_world().run_for(1s);
+  EXPECT_FALSE(send_ownership_request(second, kHead));
+}
+
+TEST_F(OwnershipTest, OwnerIsAskedAgainAfterAPauseOfTheWait) {
+  OwnershipRequest owner = open_client();
+  acquire_and_write(owner);
+  OwnershipRequest second = open_client();
+  wait_while_held(second, OwnershipRequest::ACQUIRE, OwnerMonitor::kExpiryTimeout - 500ms);
+  get_world().run_for(10s);
+  second.clear_owner_silence_ms();
+  EXPECT_EQ(send(second, OwnershipRequest::ACQUIRE), OwnershipReply::HELD);
+}
+
 TEST_F(OwnershipTest, LiveOwnerNeverExpires) {
   OwnershipRequest owner = open_client();
   acquire_and_write(owner);

@@ -1,14 +1,6 @@
-"""Promises (docs/nbd.md): any client may read, a held write gets EPERM after 60 s, and a client may
-stop reading its replies for as long as it likes.
+"""A new client reads beside an owner that is paused while it disconnects.
 
-The owner has over 8 MiB of reads in flight, calls nbd_aio_disconnect, and is paused before it has
-read the replies. From then on the first read of every new client, on any gateway, hangs without
-limit.
-
-Cause: libnbd shuts down its sending side, so POLLRDHUP is set, while NBD_CMD_DISC waits unread
-behind the unsent replies. ClientTable::check_owner answers ENDING for as long as that lasts.
-OwnerMonitor::take_verdict waits for an ending owner without a timeout, because each answer restarts
-kAccessTimeout.
+The owner has shut down its sending side, and its NBD_CMD_DISC waits behind unsent replies.
 """
 import time
 
@@ -22,7 +14,6 @@ MIB = 1 << 20
 READ_TIMEOUT = 70
 
 
-@pytest.mark.open_bug("disconnecting")
 @pytest.mark.parametrize("is_disconnecting", [True, False], ids=["disconnecting", "control"])
 def test_new_client_reads_beside_a_paused_owner(cluster, is_disconnecting):
     cluster.run_command("volume", "create", "v", "--size", "32M")

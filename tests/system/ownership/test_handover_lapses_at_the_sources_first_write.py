@@ -1,20 +1,9 @@
-"""Promise (docs/live-migration.md): if the target reads the disk before the switch, as with qcow2,
-start it, run `volume handover` and migrate. (docs/nbd.md): a handover lapses only if a third client
-writes first, and at an attach.
-
-If the source has not written this disk yet, as after an earlier migration or with a data disk that
-it has only read, its first write during the migration ends the handover. The target gets EPERM
-after the switch, and the guest pauses.
-
-Cause: OwnerTable::is_handover_valid compares the handover with first_write_index, so it takes any
-client other than the last writer for a third one, also one that was connected before the target.
-"""
+"""A handover outlasts the first write of the migration's source, which had only read until then."""
 import pytest
 
 from ownership_support import create_volume, start_reader, start_writer
 
 
-@pytest.mark.open_bug("source_has_only_read")
 @pytest.mark.parametrize("has_written", [False, True], ids=["source_has_only_read", "control"])
 def test_target_writes_after_the_migration(cluster, has_written):
     create_volume(cluster)

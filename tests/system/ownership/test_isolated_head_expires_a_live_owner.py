@@ -1,17 +1,4 @@
-"""Promise (docs/nbd.md, Ownership): an owner is released only if its gateway does not answer for
-30 s, which count only while the chain serves. A second start of a running machine pauses, and the
-first one continues.
-
-A second start's write is held. The host of the chain's head, which also runs that client's gateway,
-is cut off for 40 s. The owner's gateway reaches the two other members and the config service all
-the time. After the cut, the second start owns the volume and the running machine gets EPERM for
-good.
-
-Cause: a HELD reply appends no record, so an isolated head keeps answering ACQUIRE although its
-chain cannot serve, and OwnerMonitor::record_wait counts its own isolation as the owner's silence.
-Its records of the release and the acquisition commit once the network works again, without another
-query of the owner.
-"""
+"""A head that is cut off from its chain does not count that time as the silence of the owner."""
 import time
 
 import pytest
@@ -23,7 +10,6 @@ from packet_filter import end_partition, list_hosts, start_partition
 PARTITION_SECONDS = 40
 
 
-@pytest.mark.open_bug("head")
 @pytest.mark.parametrize("member_index", [0, 2], ids=["head", "control"])
 def test_running_vm_keeps_its_volume(cluster, member_index):
     create_volume(cluster)

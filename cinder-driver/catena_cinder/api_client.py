@@ -29,6 +29,13 @@ class ApiError(Exception):
         self.status = status
 
 
+class PendingError(ApiError):
+    """The request is committed, and takes effect once the volume's chain works."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(HTTPStatus.GATEWAY_TIMEOUT, message)
+
+
 @dataclass(frozen=True)
 class ClusterFile:
     """The operator's cluster.toml."""
@@ -57,11 +64,13 @@ def format_path(*segments: str, **query: object) -> str:
     return f"/v1/{path}" + (f"?{urllib.parse.urlencode(query)}" if query else "")
 
 
-def get_error_message(status: int, body: bytes) -> str:
+def parse_error(status: int, body: bytes) -> tuple[str, str]:
+    """Returns the code and the message."""
     try:
-        return str(json.loads(body)["message"])
+        error = json.loads(body)
+        return str(error["code"]), str(error["message"])
     except (ValueError, KeyError, TypeError):
-        return f"status {status}: {body[:200]!r}"
+        return "", f"status {status}: {body[:200]!r}"
 
 
 class ApiClient:
@@ -74,8 +83,9 @@ class ApiClient:
         self._leader_address = cluster.admin_addresses[0]
 
     def call(self, method: str, path: str, body: Json | None = None,
-             expected_id: int | None = None) -> Json:
-        """Repeats the request until a leader answers it. A change takes effect at most once."""
+             expected_id: int | None = None, waits_if_pending: bool = True) -> Json:
+        """Repeats the request until a leader has finished it. A change takes effect at most
+        once."""
         # The token is read each time, so that its rotation needs no restart.
         headers = {"Authorization": f"Bearer {self._cluster.token_file.read_text().strip()}",
                    "Catena-Caller": "cinder", "Catena-Idempotency-Key": uuid.uuid4().hex}
@@ -83,6 +93,7 @@ class ApiClient:
             headers["Catena-Expected-Id"] = str(expected_id)
         deadline = time.monotonic() + self._timeout_seconds
         address = self._leader_address
+        pending_error = None
         while True:
             try:
                 status, location, text = self._send_request(address, method, path, body, headers)
@@ -92,11 +103,16 @@ class ApiClient:
                 if status == HTTPStatus.OK:
                     self._leader_address = address
                     return dict(json.loads(text))
-                cause = get_error_message(status, text)
+                code, cause = parse_error(status, text)
                 if status not in RETRIED_STATUSES:
                     raise ApiError(status, cause)
-            if time.monotonic() > deadline:
-                raise ApiError(HTTPStatus.GATEWAY_TIMEOUT, f"no config leader has answered "
+                if code == "pending":
+                    pending_error = PendingError(cause)
+            has_timed_out = time.monotonic() > deadline
+            if pending_error and (has_timed_out or not waits_if_pending):
+                raise pending_error
+            if has_timed_out:
+                raise ApiError(HTTPStatus.GATEWAY_TIMEOUT, f"no config leader has finished "
                                f"{method} {path} in {self._timeout_seconds} s: {cause}")
             time.sleep(RETRY_DELAY_SECONDS)
             address = self._choose_next_address(address, location)

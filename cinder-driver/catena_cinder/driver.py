@@ -11,7 +11,9 @@ from cinder.volume import configuration, driver, volume_types
 from oslo_config import cfg
 
 from .api_client import ApiClient, ApiError, ClusterFile, Json
-from .backend import Backend, NewVolume
+from .backend import Backend, NewVolume, ignore_status, list_exports
+from .connections import EXPORT_HOST_KEY, count_attachments, describe_connection, get_internal_host
+from .failed_creations import start_cleanup
 from .limits import convert_qos_specs
 
 GIB = 1 << 30
@@ -102,7 +104,8 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
             "online_extend_support": True,
             "multiattach": False,
             "shared_targets": False,
-            "sparse_copy_volume": True,
+            # Cinder would also skip the zeroes of a copy through encryption, which reads as noise.
+            "sparse_copy_volume": False,
         }
 
     @convert_errors()
@@ -122,6 +125,9 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     @convert_errors()
     def delete_volume(self, volume: Volume) -> None:
+        if not volume.host:  # Cinder has rescheduled its creation.
+            start_cleanup(self._backend, volume.id, volume.name)
+            return
         try:
             self._backend.delete_volume(volume.name)
         except ApiError as error:
@@ -160,12 +166,22 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     @convert_errors()
     def initialize_connection(self, volume: Volume, connector: Json) -> Json:
-        return self._describe_export(self._backend.create_export(volume.name, connector["host"]))
+        connection = describe_connection(volume, connector)
+        export = self._backend.create_export(
+            volume.name, connection.export_host, is_new=connection.is_new,
+            may_take_over=connection.is_for_instance)
+        connector[EXPORT_HOST_KEY] = connection.export_host
+        return self._describe_export(export)
 
     @convert_errors()
     def terminate_connection(self, volume: Volume, connector: Json | None, **options: Any) -> None:
         """A forced detach has no connector, and ends the attachments of all hosts."""
-        self._backend.delete_exports(volume.name, connector["host"] if connector else None)
+        if not connector:
+            self._backend.delete_exports(volume.name, None)
+            return
+        host = connector.get(EXPORT_HOST_KEY) or self._find_export_host(volume, connector["host"])
+        if count_attachments(volume, host) <= 1:  # Otherwise another one still uses the export.
+            self._backend.delete_exports(volume.name, host)
 
     @convert_errors()
     def initialize_connection_snapshot(self, snapshot: Snapshot, connector: Json,
@@ -189,6 +205,14 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def remove_export(self, context: Context, volume: Volume) -> None:
         pass
+
+    def _find_export_host(self, volume: Volume, host: str) -> str:
+        """For a connector that was not stored. Cinder's own connection is the later one."""
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            for export in list_exports(self._backend.get_volume(volume.name)):
+                if export["host"] == get_internal_host(host):
+                    return get_internal_host(host)
+        return host
 
     def _describe_export(self, export: Json) -> Json:
         return {"driver_volume_type": "nvmeof",

@@ -86,6 +86,7 @@ def create_type(cloud, name, **specs):
 def check_capacity(cloud):
     [pool] = cloud.call("GET", "scheduler-stats/get_pools?detail=true")["pools"]
     assert pool["capabilities"]["total_capacity_gb"] == 1
+    assert not pool["capabilities"]["sparse_copy_volume"]
     assert 0.5 < pool["capabilities"]["free_capacity_gb"] <= 1
 
 

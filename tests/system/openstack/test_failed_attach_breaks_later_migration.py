@@ -1,15 +1,4 @@
-"""Promise (docs/openstack.md, Operations): a second attachment is a handover, so the target of a
-live migration writes; and each operation of the driver is safe to repeat.
-
-An attach to host B fails while the volume's chain is stalled, and Nova deletes the attachment. The
-instance then runs on host A. Any time later it migrates to B. Every Cinder call succeeds, but each
-write on B gets a reservation conflict, also after the source is detached and after a reconnect.
-
-Cause: Backend.create_export (cinder-driver/catena_cinder/backend.py) creates the export, which
-needs no chain, and then lists the snapshots, which does. Cinder calls only remove_export after the
-failure, and that does nothing. The next attach to B returns the leaked export, which has no
-handover and a lower number than A's; see ClientSession::is_preceding_export.
-"""
+"""An attach that has failed leaves no export that a later migration to its host could inherit."""
 import urllib.error
 
 import pytest
@@ -42,7 +31,6 @@ def run_aborted_attach(cloud, volume_id, gateway, is_chain_stalled):
     require_condition(cloud.get_volume(volume_id)["status"] == "available", "still attached")
 
 
-@pytest.mark.open_bug("stalled_chain")
 @pytest.mark.parametrize("is_chain_stalled", [True, False], ids=["stalled_chain", "control"])
 def test_migration_target_writes_after_an_aborted_attach_to_its_host(cloud, is_chain_stalled):
     volume_id = cloud.create_volume()

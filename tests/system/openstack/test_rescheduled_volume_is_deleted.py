@@ -1,13 +1,6 @@
-"""Promise (docs/openstack.md, Operations): each operation of the driver is safe to repeat, also
-after a change of the config leader.
+"""The cleanup of a failed creation does not delete the volume of Cinder's next attempt.
 
-Volumes are created while the config service is down for longer than catena_api_timeout (50 s by
-default, less here). When it returns, Cinder reports them as `available`. Seconds later the driver
-deletes some of them in Catena. Cinder still lists those, and they cannot be attached.
-
-Cause: after a failed creation, Cinder first reschedules it and then calls delete_volume to clean up
-(OnFailureRescheduleTask). Backend.delete_volume (cinder-driver/catena_cinder/backend.py) waits for
-a leader, as the second creation does, and then deletes whichever volume has the name. The two race
+The config service is down for longer than catena_api_timeout. The cleanup and the next attempt race
 for each volume, so the test creates several.
 """
 import time
@@ -30,7 +23,6 @@ def short_api_timeout(monkeypatch):
         "catena_api_timeout = 300", f"catena_api_timeout = {API_TIMEOUT}"))
 
 
-@pytest.mark.open_bug("long_outage")
 @pytest.mark.parametrize("outage_seconds", [API_TIMEOUT + 2, 0], ids=["long_outage", "control"])
 def test_available_volumes_exist_after_a_config_outage(cloud, outage_seconds):
     cluster = cloud.cluster

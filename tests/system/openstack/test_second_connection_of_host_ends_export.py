@@ -1,19 +1,38 @@
-"""Promise (docs/openstack.md, Operations): an instance keeps its volume until it is detached.
-
-Cinder connects to an in-use volume by itself for `openstack image create --volume V --force`, with
-initialize_connection and terminate_connection. If cinder-volume runs on the instance's host, that
-ends the instance's export. Cinder still shows the volume as `in-use`, but the guest's controller is
-closed, and its stored NQN is refused for good. The test makes those two calls through Cinder's API.
-
-Cause: Backend.create_export and delete_exports (cinder-driver/catena_cinder/backend.py) key an
-export by the connector's host alone, and terminate_connection does not look at the volume's
-attachments.
+"""Cinder's own connection on an instance's host, as for an image upload, leaves that instance its
+export.
 """
+import contextlib
+import sqlite3
+
 import pytest
 
 import raw_nvme
 from harness import make_block, require_condition
 from nvme_support import try_write
+
+
+def set_status(cloud, volume_id, status):
+    with contextlib.closing(sqlite3.connect(cloud.directory / "cinder.sqlite")) as database:
+        database.execute("UPDATE volumes SET status = ? WHERE id = ?", (status, volume_id))
+        database.commit()
+
+
+def test_upload_has_an_export_of_its_own(cloud):
+    """An upload needs Glance, so the test sets its status and makes its calls."""
+    volume_id = cloud.create_volume()
+    attachment = cloud.attach_volume(volume_id, "gateway-1")
+    attachment.controller.write(make_block("a"))
+
+    set_status(cloud, volume_id, "uploading")
+    path, body = f"volumes/{volume_id}/action", {"connector": attachment.connector}
+    connection = cloud.call("POST", path, {"os-initialize_connection": body})["connection_info"]
+    controller = raw_nvme.Controller(
+        {**attachment.export, "subsystem_nqn": connection["data"]["target_nqn"]})
+    assert controller.read(len(make_block("a"))) == make_block("a")
+    cloud.call("POST", path, {"os-terminate_connection": body})
+
+    assert try_write(attachment.controller, make_block("b")) == "ok"
+    assert len(cloud.cluster.run_json("nvme", "list")) == 1
 
 
 @pytest.mark.open_bug("same_host")

@@ -1,14 +1,4 @@
-"""Promise (docs/openstack.md, Operations): each operation of the driver is safe to repeat.
-
-The servers of a new volume hang for about 12 s, while some other host's gateway is down. Cinder
-reports the volume as `available` once they return, and a second later the driver deletes it in
-Catena. Cinder still lists it, and it cannot be attached.
-
-Cause: the first creation fails after 8 s, but has recorded the volume. Cinder reschedules it, and
-then calls delete_volume to clean up. That is refused for now, so Backend.delete_volume
-(cinder-driver/catena_cinder/backend.py) repeats it for 30 s. The second creation has the same
-request_id, and so adopts the volume that is about to be deleted.
-"""
+"""A volume that Cinder reports as available exists, after its servers hung during its creation."""
 import time
 
 import pytest
@@ -21,7 +11,6 @@ DELETION_SECONDS = 8
 REPORT_TIMEOUT = 60
 
 
-@pytest.mark.open_bug("long_stall")
 @pytest.mark.parametrize("stall_seconds", [12, 2], ids=["long_stall", "control"])
 def test_available_volume_exists_after_a_stalled_creation(cloud, stall_seconds):
     cluster = cloud.cluster

@@ -1,0 +1,40 @@
+"""Chooses the export for each connection. Cinder names neither its attachment nor its purpose."""
+
+import hashlib
+from dataclasses import dataclass
+from typing import Any
+
+from .api_client import Json
+
+# Cinder stores the connector with an attachment, and passes it again to end the connection.
+EXPORT_HOST_KEY = "catena_export_host"
+ATTACHMENT_STATUSES = {"reserved", "attaching", "in-use", "detaching"}
+
+
+@dataclass(frozen=True)
+class Connection:
+    export_host: str
+    is_for_instance: bool
+    is_new: bool  # An existing export of `export_host` is left over from a failed connection.
+
+
+def get_internal_host(host: str) -> str:
+    """Returns the name under which Cinder itself connects from `host`, as to upload an image."""
+    return "cinder-" + hashlib.sha256(host.encode()).hexdigest()[:16]
+
+
+def count_attachments(volume: Any, host: str) -> int:
+    return sum(bool(attachment.connector) and attachment.connector.get("host") == host
+               for attachment in volume.volume_attachment)
+
+
+def describe_connection(volume: Any, connector: Json) -> Connection:
+    """An attachment has no connector before its first connection, nor ever with Nova's former
+    calls. Cinder's own connections have a status of their own, such as "uploading"."""
+    host = connector["host"]
+    states = {attachment.attach_status for attachment in volume.volume_attachment
+              if not attachment.connector}
+    if "reserved" not in states and volume.status not in ATTACHMENT_STATUSES:
+        return Connection(get_internal_host(host), is_for_instance=False, is_new=True)
+    return Connection(host, is_for_instance=True,
+                      is_new=states <= {"reserved"} and count_attachments(volume, host) == 0)

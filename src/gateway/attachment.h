@@ -83,6 +83,10 @@ class Attachment {
   [[nodiscard]] virtual bool has_delayed_volume(
       absl::FunctionRef<bool(VolumeId)> is_selected) const = 0;
 
+  // A flush has nothing to do, because every completed write is durable. Returns why those writes
+  // may be gone nevertheless, or kOk.
+  [[nodiscard]] virtual IoStatus get_flush_status() const { return IoStatus::kOk; }
+
   // Offsets and lengths are in bytes.
   virtual void read(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
   virtual void write(std::uint64_t offset, Buffer data, Completion completion) = 0;

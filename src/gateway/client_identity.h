@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <string_view>
+
 #include "gateway/client_record.pb.h"
 
 namespace catena {
@@ -13,10 +16,28 @@ inline bool is_pinned(const proto::ClientIdentity& identity) {
   return identity.pinned_volume_id() != 0;
 }
 
+inline bool has_process(const proto::ClientIdentity& client, const std::string& process) {
+  return client.process() == process ||
+         std::ranges::count(client.sibling_processes(), process) != 0;
+}
+
 // A daemon's program changes when the process that forked it exits.
 inline bool is_same_client(const proto::ClientIdentity& left, const proto::ClientIdentity& right) {
   return is_identified(left) && is_identified(right) &&
-         (left.program() == right.program() || left.process() == right.process());
+         (left.program() == right.program() || has_process(left, right.process()) ||
+          (!left.layout_id().empty() && left.layout_id() == right.layout_id()));
+}
+
+// Without the stack addresses, the result is also true for an unrelated daemon of the same name.
+inline bool may_be_fork_of(const proto::ClientIdentity& fork, const proto::ClientIdentity& client) {
+  const auto get_boot_id = [](std::string_view program) {
+    return program.substr(program.rfind(' ') + 1);
+  };
+  const bool has_addresses = fork.stack_address() != 0 && client.stack_address() != 0;
+  return fork.is_orphan() && get_boot_id(fork.program()) == get_boot_id(client.program()) &&
+         fork.start_time() >= client.start_time() &&
+         (has_addresses ? fork.stack_address() == client.stack_address()
+                        : fork.command() == client.command());
 }
 
 }  // namespace catena

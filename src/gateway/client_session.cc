@@ -17,6 +17,8 @@ using proto::OwnershipRequest;
 constexpr Duration kHoldTimeout = 60s;
 // A longer time between two answers to a held write is a stall of the chain, and counts as this.
 constexpr Duration kMaxHoldInterval = 1s;
+// Above the delay with which Linux reconnects after a reset, and resends its requests.
+constexpr Duration kMaxReconnectDelay = 30s;
 // A client's first refusal waits this long for the name of the other client's host.
 constexpr Duration kHostQueryDelay = 100ms;
 constexpr Duration kMinRetryDelay = 1ms;
@@ -34,7 +36,6 @@ ClientSession::ClientSession(GatewayContext& context, const proto::Volume& volum
     : record(std::move(initial_record)),
       control_window(context, volume, handler),
       write_window(context, volume, handler),
-      process_timer(context.loop),
       context_(context),
       volume_(volume),
       handler_(handler),
@@ -84,18 +85,29 @@ void ClientSession::advance() {
   if (write_window.is_version_2() && context_.is_format_3_enabled()) {
     write_window.suspend();
   }
+  // A refused write, as one that waits for space, must not delay the release of a client that left.
+  if (connection_count == 0 && !is_attached() && context_.is_format_3_enabled() &&
+      write_window.is_interrupted()) {
+    write_window.suspend();
+  }
   if (!can_write() && connection_count == 0) {
     write_window.fail_all(IoStatus::kNotOwner);  // They are abandoned.
   }
-  if (!has_waiting_write()) {
-    end_hold();
+  if (is_held() && !has_waiting_write()) {
+    is_export_process(record.identity().process_id()) ? suspend_hold() : end_hold();
   }
-  if (!control_window.is_empty() || !is_saved()) {
+  if (!control_window.is_empty()) {
     return;
   }
   if (!context_.is_format_3_enabled()) {
-    advance_session();
-  } else if (const auto operation = choose_operation()) {
+    if (is_saved()) {
+      advance_session();
+    }
+    return;
+  }
+  // A release rests on no record, and must not wait for a full disk.
+  if (const auto operation = choose_operation();
+      operation && (is_saved() || operation == OwnershipRequest::RELEASE)) {
     send_operation(*operation);
   }
 }
@@ -142,7 +154,7 @@ void ClientSession::send_operation(OwnershipRequest::Operation operation) {
     request.set_session_token(write_window.get_token());
     request.set_first_access_index(record.first_access_index());
     request.set_handover_index(record.handover_index());
-    request.set_owner_silence_ms(owner_silence_ms_);
+    request.set_owner_silence_ms(is_held() ? owner_silence_ms_ : 0);
     request.set_process_id(record.identity().process_id());
     request.set_never_expires(is_export_process(request.process_id()));
   } else if (operation == OwnershipRequest::RELEASE) {
@@ -171,7 +183,7 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
       break;
     case OwnershipReply::HELD:
       start_retry_timer(std::chrono::milliseconds(reply.retry_after_ms()));
-      if (reply.operation() == OwnershipRequest::ACQUIRE) {
+      if (reply.operation() == OwnershipRequest::ACQUIRE && has_waiting_write()) {
         handle_held_write(reply);
       }
       break;
@@ -287,6 +299,10 @@ void ClientSession::handle_held_write(const OwnershipReply& reply) {
     count_probe("gateway.write_held");
     ++context_.statistics.held_client_count;
   }
+  if (const auto hold = std::exchange(suspended_hold_, std::nullopt);
+      hold && now - hold->time <= kMaxReconnectDelay) {
+    held_duration_ = hold->duration + (now - hold->time);
+  }
   held_duration_ += std::min(now - held_time_.value_or(now), kMaxHoldInterval);
   held_time_ = now;
   if (held_duration_ >= kHoldTimeout - kMaxHoldInterval) {
@@ -330,7 +346,16 @@ void ClientSession::refuse_writes(IoStatus status, std::string cause) {
   write_window.fail_all(status);
 }
 
+// Linux resets the controller after 30 s and repeats the write, which would never reach
+// kHoldTimeout.
+void ClientSession::suspend_hold() {
+  const SuspendedHold hold{context_.loop.get_time(), held_duration_};
+  end_hold();
+  suspended_hold_ = hold;
+}
+
 void ClientSession::end_hold() {
+  suspended_hold_.reset();
   if (std::exchange(held_time_, std::nullopt)) {
     --context_.statistics.held_client_count;
     held_duration_ = 0ns;

@@ -99,7 +99,8 @@ class ClientSession {
   std::size_t reference_count = 0;  // Includes the attachments that have disconnected cleanly.
   bool is_interrupted = false;      // A connection was lost, so the client is expected to return.
   bool was_disconnected = false;    // A connection has ended without NBD_CMD_DISC.
-  Timer process_timer;
+  std::shared_ptr<Callback> exit_callback;  // While the exit of its process is awaited.
+  std::shared_ptr<ClientStore::ForksCallback> forks_callback;  // While its forks are searched.
 
  private:
   struct PendingHandover {
@@ -126,6 +127,7 @@ class ClientSession {
   void start_retry_timer(Duration delay);
   void refuse_writes(IoStatus status, std::string cause = {});
   void end_hold();
+  void suspend_hold();
   [[nodiscard]] std::string describe_held_client(const proto::OwnershipReply& reply);
   [[nodiscard]] std::string describe_outdated_client(const proto::OwnershipReply& reply);
 
@@ -145,6 +147,12 @@ class ClientSession {
   Timer retry_timer_;                   // Runs after HELD.
   std::optional<TimePoint> held_time_;  // Of the last HELD, while writes are held.
   Duration held_duration_{};            // Without the time in which the chain did not serve.
+  // A hold that the reset of an NVMe controller has interrupted.
+  struct SuspendedHold {
+    TimePoint time;
+    Duration duration;
+  };
+  std::optional<SuspendedHold> suspended_hold_;
   bool has_awaited_host_ = false;
   std::string refusal_cause_;
   std::vector<PendingHandover> handovers_;

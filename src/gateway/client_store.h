@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,9 @@ inline bool may_have_number(const proto::ClientRecord& record, std::uint64_t cli
 // What a gateway needs from its host to recognize its clients after a restart.
 class ClientStore {
  public:
+  using Credentials = proto::GatewayUpdate::Credentials;
+  using ForksCallback = std::move_only_function<void(std::vector<proto::ClientIdentity>)>;
+
   virtual ~ClientStore() = default;
 
   // Returns the records that earlier gateway processes have left.
@@ -39,18 +43,27 @@ class ClientStore {
   // Returns whether a saved record of any shard may be that of this client. Shards are chosen by
   // name, so the clients of a renamed volume can be on two.
   virtual bool may_have_client(VolumeId volume, std::uint64_t client_number) = 0;
-  // Returns the chain that an earlier gateway process has saved, if any.
+  // Returns the volumes that earlier gateway processes have saved and not released.
+  virtual std::vector<VolumeId> load_used_volumes() = 0;
+  // Returns the saved chain, if any.
   virtual std::optional<proto::Volume> load_volume(VolumeId volume) = 0;
-  // Saves `volume` in the background. It is kept while it or a descendant has a client's record.
+  // Saves `volume` in the background. It is kept until release_volume, and then while it has a
+  // client's record or a descendant that is kept.
   virtual void save_volume(const proto::Volume& volume) = 0;
+  virtual void release_volume(VolumeId volume) = 0;
+  // Returns all saved credentials. Their revision is 0 if there are none.
+  virtual Credentials load_credentials() = 0;
+  // Saves an update from the config service in the background.
+  virtual void save_credentials(const Credentials& update) = 0;
   // Returns the highest format that an earlier gateway process has saved.
   virtual Format load_zone_format() = 0;
   // Saves `format` in the background. It is durable no later than any record that is saved later.
   virtual void save_zone_format(Format format) = 0;
   // Takes ClientIdentity::program or ClientIdentity::process of an identified client.
   virtual bool is_process_running(const std::string& process) = 0;
-  // Returns the running processes that may be forks of the client's exited one, oldest first.
-  virtual std::vector<proto::ClientIdentity> list_forks(const proto::ClientIdentity& client) = 0;
+  // `callback` later receives the running processes that may be forks of the client's exited one,
+  // oldest first.
+  virtual void find_forks(const proto::ClientIdentity& client, ForksCallback callback) = 0;
 };
 
 }  // namespace catena

@@ -13,9 +13,6 @@ using proto::ClientIdentity;
 using proto::ClientRecord;
 using proto::OwnerQuery;
 
-// How often the process of a client without a connection is looked for.
-constexpr Duration kProcessCheckInterval = 250ms;
-
 bool is_session_of(const ClientSession& session, const ClientIdentity& identity) {
   return session.record.state() != ClientRecord::ENDED &&
          is_same_client(session.record.identity(), identity);
@@ -25,6 +22,30 @@ bool is_session_of(const ClientSession& session, const ClientIdentity& identity)
 // process that connects again does so on purpose.
 bool may_reconnect(const ClientSession& session) {
   return session.was_disconnected || session.record.state() == ClientRecord::RELEASED;
+}
+
+bool is_export(const ClientSession& session) {
+  return is_export_process(session.record.identity().process_id());
+}
+
+// A fork is recognized by its layout_id, or else only by its command. A client that was a fork
+// itself is then not followed further, or its record would pass among unrelated daemons for ever.
+bool may_have_fork(const ClientSession& session) {
+  const ClientIdentity& identity = session.record.identity();
+  return session.is_interrupted || !identity.layout_id().empty() ||
+         (!identity.is_orphan() && identity.process() == identity.program());
+}
+
+// A daemon that was forked after the connect has inherited the connection, and must not return as a
+// new client.
+void pass_to_fork(ClientSession& session, const ClientIdentity& fork) {
+  count_probe("gateway.client_passed_to_fork");
+  ClientIdentity& identity = *session.record.mutable_identity();
+  const ClientIdentity previous = std::exchange(identity, fork);
+  identity.set_pinned_volume_id(previous.pinned_volume_id());
+  identity.set_tenant(previous.tenant());
+  identity.set_credential(previous.credential());
+  *identity.mutable_sibling_processes() = previous.sibling_processes();
 }
 
 bool is_removable(const ClientSession& session) {
@@ -47,6 +68,12 @@ bool ClientTable::is_bound(const ClientIdentity& identity) const {
   });
 }
 
+bool ClientTable::has_used_name(const ClientIdentity& identity, const std::string& name) const {
+  return std::ranges::any_of(sessions_, [&](const ClientSession& session) {
+    return is_session_of(session, identity) && session.record.volume().name() == name;
+  });
+}
+
 bool ClientTable::has_known_client(const ClientIdentity& identity) const {
   return std::ranges::any_of(sessions_, [&](const ClientSession& session) {
     return is_session_of(session, identity) && !session.has_unknown_past();
@@ -62,6 +89,14 @@ proto::VolumeSpec ClientTable::describe_volume(const ClientIdentity& identity) c
                session.was_disconnected;
       })) {
     spec.set_is_read_only(false);
+  }
+  return spec;
+}
+
+proto::VolumeSpec ClientTable::describe_opened_volume(const ClientIdentity& identity) const {
+  proto::VolumeSpec spec = describe_volume(identity);
+  if (!identity.volume_name().empty()) {
+    spec.set_name(identity.volume_name());
   }
   return spec;
 }
@@ -113,28 +148,36 @@ void ClientTable::restore_session(const ClientRecord& record) {
   }
   session.is_interrupted = session.was_disconnected =
       session.record.state() == ClientRecord::ATTACHED;
-  watch_process(session, 0ns);
+  watch_process(session);
 }
 
 ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
-  for (ClientSession& session : sessions_) {
-    if (session.is_interrupted && session.record.state() == ClientRecord::ATTACHED) {
-      check_process(session);  // The new connection may be that of its fork.
-    }
-  }
   const auto own = std::ranges::find_if(
       sessions_, [&](const ClientSession& session) { return is_session_of(session, identity); });
-  if (own != sessions_.end()) {
-    resume_session(*own, identity);
+  ClientSession* session = own != sessions_.end() ? &*own : find_parent_session(identity);
+  // A presumed fork may be unrelated, so it must not write beside an open connection.
+  if (session != nullptr && (own != sessions_.end() || session->connection_count == 0)) {
+    resume_session(*session, identity);
+  } else {
+    session = &add_session(identity, session);
   }
-  ClientSession& session = own != sessions_.end() ? *own : add_session(identity);
-  ++session.connection_count;
-  return session;
+  ++session->connection_count;
+  return *session;
 }
 
-ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
+ClientSession* ClientTable::find_parent_session(const ClientIdentity& identity) {
+  const auto parent = std::ranges::find_if(sessions_, [&](const ClientSession& session) {
+    const ClientIdentity& client = session.record.identity();
+    return session.record.state() != ClientRecord::ENDED && may_have_fork(session) &&
+           may_be_fork_of(identity, client) && !context_.processes.is_running(client);
+  });
+  return parent == sessions_.end() ? nullptr : &*parent;
+}
+
+ClientSession& ClientTable::add_session(const ClientIdentity& identity,
+                                        const ClientSession* parent) {
   ClientRecord record;
-  *record.mutable_volume() = describe_volume(identity);
+  *record.mutable_volume() = describe_opened_volume(identity);
   *record.mutable_identity() = identity;
   while (record.id() == 0 || std::ranges::any_of(sessions_, [&](const ClientSession& session) {
            return session.record.id() == record.id();
@@ -144,6 +187,10 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
   if (may_have_unrecorded_past(identity, context_.client_store)) {
     count_probe("gateway.unknown_past");
     record.set_first_access_index(0);
+  } else if (parent != nullptr && parent->record.has_first_access_index()) {
+    // It may hold what its parent has read.
+    record.set_first_access_index(
+        parent->record.is_rolled_back() ? 0 : parent->record.first_access_index());
   }
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, std::move(record));
   if (!context_.is_format_3_enabled()) {
@@ -154,15 +201,26 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
 
 void ClientTable::resume_session(ClientSession& session, const ClientIdentity& identity) {
   ClientRecord& record = session.record;
-  const auto get_durable_fields = [&record] {
-    return std::tuple(record.state(), record.volume().size_bytes(), record.volume().is_read_only(),
-                      is_pinned(record.identity()), record.identity().credential());
+  const auto get_required_fields = [&record] {
+    return std::tuple(record.state(), record.volume().name(), is_pinned(record.identity()));
   };
-  const auto previous_fields = get_durable_fields();
+  const auto get_other_fields = [&record] {
+    return std::tuple(record.volume().size_bytes(), record.volume().is_read_only(),
+                      record.identity().credential(), record.identity().process());
+  };
+  const auto required_fields = get_required_fields();
+  const auto other_fields = get_other_fields();
+  if (identity.process() != record.identity().process() &&
+      !context_.processes.is_running(record.identity())) {
+    pass_to_fork(session, identity);
+  }
+  const bool is_new_sibling = !has_process(record.identity(), identity.process());
+  if (is_new_sibling) {
+    erase_exited_siblings(session);
+    record.mutable_identity()->add_sibling_processes(identity.process());
+  }
   const bool was_read_only = record.volume().is_read_only();
-  const std::string name = record.volume().name();  // The client keeps it after a renaming.
-  *record.mutable_volume() = describe_volume(identity);
-  record.mutable_volume()->set_name(name);
+  *record.mutable_volume() = describe_opened_volume(identity);
   if (session.connection_count > 0 && !was_read_only) {
     record.mutable_volume()->set_is_read_only(false);
   }
@@ -175,10 +233,13 @@ void ClientTable::resume_session(ClientSession& session, const ClientIdentity& i
   if (std::exchange(session.is_interrupted, false)) {
     record.set_has_lost_connection(true);
   }
-  session.process_timer.cancel();
-  // A reconnect that changes none of them succeeds even if the gateway's disk is full.
-  if (get_durable_fields() != previous_fields) {
+  session.exit_callback = nullptr;
+  session.forks_callback = nullptr;
+  // The reconnect of a running machine succeeds even if the gateway's disk is full.
+  if (is_new_sibling || get_required_fields() != required_fields) {
     session.save_record();
+  } else if (get_other_fields() != other_fields) {
+    context_.client_store.save_record(record, [] {});
   }
 }
 
@@ -196,7 +257,7 @@ void ClientTable::remove_connection(ClientSession& session, DisconnectReason rea
     const bool may_return = reason != DisconnectReason::kRequested || record.has_lost_connection();
     detach_session(session, may_return ? ClientRecord::RELEASED : ClientRecord::ENDED);
   }
-  watch_process(session, kProcessCheckInterval);
+  watch_process(session);
 }
 
 // Nothing waits for the record: a restarted gateway finds out by itself that the client has left.
@@ -205,54 +266,87 @@ void ClientTable::detach_session(ClientSession& session, ClientRecord::State sta
   context_.client_store.save_record(session.record, [] {});
 }
 
-void ClientTable::watch_process(ClientSession& session, Duration delay) {
-  if (session.record.state() != ClientRecord::ENDED) {
-    session.process_timer.start(delay, [this, &session] {
-      if (check_process(session)) {
-        watch_process(session, kProcessCheckInterval);
-      }
+void ClientTable::watch_process(ClientSession& session) {
+  if (session.record.state() != ClientRecord::ENDED && !is_export(session)) {
+    session.exit_callback = std::make_shared<Callback>([this, &session] {
+      handle_exit(session);
       handler_.dispatch_requests();
     });
+    context_.processes.watch_client(session.record.identity(), session.exit_callback);
   }
 }
 
 bool ClientTable::check_process(ClientSession& session) {
-  const ClientIdentity& identity = session.record.identity();
-  // An NVMe export lasts until it is deleted.
-  if (session.connection_count > 0 ||
-      (is_export_process(identity.process_id()) &&
-       !is_deleted_export(volume_.spec(), identity.process_id())) ||
-      context_.client_store.is_process_running(identity.process()) ||
-      context_.client_store.is_process_running(identity.program())) {
-    return true;
+  if (session.exit_callback != nullptr &&
+      !context_.processes.is_running(session.record.identity())) {
+    handle_exit(session);
   }
-  count_probe("gateway.client_exited");
-  session.process_timer.cancel();
-  const bool has_fork = session.is_interrupted && pass_to_fork(session);
-  session.is_interrupted = false;
-  detach_session(session, has_fork ? ClientRecord::RELEASED : ClientRecord::ENDED);
-  watch_process(session, kProcessCheckInterval);
-  return false;
+  return session.record.state() == ClientRecord::ATTACHED;
 }
 
-// A daemon that was forked after the connect has inherited the lost connection, and must not return
-// as a new client. The fork may be unrelated, so it inherits no ownership.
-bool ClientTable::pass_to_fork(ClientSession& session) {
-  ClientIdentity& identity = *session.record.mutable_identity();
-  for (const ClientIdentity& fork : context_.client_store.list_forks(identity)) {
-    if (std::ranges::none_of(
-            sessions_, [&](const ClientSession& other) { return is_session_of(other, fork); })) {
-      count_probe("gateway.client_passed_to_fork");
-      identity.MergeFrom(fork);
-      session.record.set_has_lost_connection(true);
-      return true;
-    }
+void ClientTable::erase_exited_siblings(ClientSession& session) {
+  auto& siblings = *session.record.mutable_identity()->mutable_sibling_processes();
+  const auto exited = std::ranges::remove_if(siblings, [this](const std::string& process) {
+    return !context_.client_store.is_process_running(process);
+  });
+  siblings.erase(exited.begin(), exited.end());
+}
+
+void ClientTable::handle_exit(ClientSession& session) {
+  session.exit_callback = nullptr;
+  erase_exited_siblings(session);
+  if (ClientIdentity& identity = *session.record.mutable_identity();
+      !identity.sibling_processes().empty()) {
+    identity.set_process(identity.sibling_processes(0));
+    watch_process(session);
+    return;
   }
-  return false;
+  count_probe("gateway.client_exited");
+  if (!may_have_fork(session)) {
+    handle_forks(session, {});
+    return;
+  }
+  // The fork may be unrelated, so it inherits no ownership.
+  session.record.set_state(ClientRecord::RELEASED);
+  session.forks_callback = std::make_shared<ClientStore::ForksCallback>(
+      [this, &session](const std::vector<ClientIdentity>& forks) {
+        handle_forks(session, forks);
+        handler_.dispatch_requests();
+      });
+  context_.client_store.find_forks(
+      session.record.identity(),
+      [weak_callback = std::weak_ptr(session.forks_callback)](std::vector<ClientIdentity> forks) {
+        if (const auto callback = weak_callback.lock()) {
+          (*callback)(std::move(forks));
+        }
+      });
+}
+
+void ClientTable::handle_forks(ClientSession& session, const std::vector<ClientIdentity>& forks) {
+  const auto fork = std::ranges::find_if(forks, [&](const ClientIdentity& candidate) {
+    return std::ranges::none_of(sessions_, [&](const ClientSession& other) {
+      return &other != &session && is_session_of(other, candidate);
+    });
+  });
+  session.forks_callback = nullptr;
+  session.is_interrupted = false;
+  if (fork != forks.end()) {
+    pass_to_fork(session, *fork);
+    session.record.set_has_lost_connection(true);
+  }
+  detach_session(session, fork != forks.end() ? ClientRecord::RELEASED : ClientRecord::ENDED);
+  watch_process(session);
 }
 
 void ClientTable::update_sessions() {
   for (ClientSession& session : sessions_) {
+    // An NVMe export lasts until it or its volume is deleted.
+    if (session.connection_count == 0 && is_export(session) &&
+        session.record.state() != ClientRecord::ENDED &&
+        (volume_.is_deleted() || volume_.spec().is_hidden() ||
+         is_deleted_export(volume_.spec(), session.record.identity().process_id()))) {
+      detach_session(session, ClientRecord::ENDED);
+    }
     if (session.record.is_rolled_back() &&
         find_numbered_client(session.record.client_number()) != nullptr) {
       session.skip_release();

@@ -24,6 +24,9 @@ class ClientTable {
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
   // Returns whether a connection of `identity` may be a reconnect to this volume.
   [[nodiscard]] bool is_bound(const proto::ClientIdentity& identity) const;
+  // Returns whether `identity` is a client that has last opened this volume as `name`.
+  [[nodiscard]] bool has_used_name(const proto::ClientIdentity& identity,
+                                   const std::string& name) const;
   // Returns whether `identity` is a client whose use of this volume is recorded from its start.
   [[nodiscard]] bool has_known_client(const proto::ClientIdentity& identity) const;
   // Returns the volume as `identity` must see it when it connects.
@@ -43,13 +46,20 @@ class ClientTable {
   void update_sessions();
 
  private:
-  ClientSession& add_session(const proto::ClientIdentity& identity);
+  // Returns the session of an exited process that may have forked `identity`, or null.
+  ClientSession* find_parent_session(const proto::ClientIdentity& identity);
+  // `parent` may be null.
+  ClientSession& add_session(const proto::ClientIdentity& identity, const ClientSession* parent);
+  [[nodiscard]] proto::VolumeSpec describe_opened_volume(
+      const proto::ClientIdentity& identity) const;
   void resume_session(ClientSession& session, const proto::ClientIdentity& identity);
   void detach_session(ClientSession& session, proto::ClientRecord::State state);
-  void watch_process(ClientSession& session, Duration delay);
-  // Detaches a client whose process has exited, and then returns false.
+  void watch_process(ClientSession& session);
+  // Detaches a client whose processes have exited. Returns whether it is still attached.
   bool check_process(ClientSession& session);
-  bool pass_to_fork(ClientSession& session);
+  void erase_exited_siblings(ClientSession& session);
+  void handle_exit(ClientSession& session);
+  void handle_forks(ClientSession& session, const std::vector<proto::ClientIdentity>& forks);
   void remove_sessions();
 
   GatewayContext& context_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/gateway_fixture.h"
+#include "wire/nvme_export.h"
 
 namespace catena {
 namespace {
@@ -108,6 +109,148 @@ TEST_F(ClientTableTest, ForkOfAnExitedProcessReturnsAsItsClientWithoutItsOwnersh
   reply_to(take_ownership_request(OwnershipRequest::RELEASE));
   run_for(1s);
   EXPECT_EQ(request_acquisition().client_number(), number);
+}
+
+// As for a gateway that may not read the stack addresses of other users' processes.
+class PresumedForkTest : public ClientTableTest {
+ protected:
+  PresumedForkTest() {
+    identity_ = make_identity("1 1 boot");
+    attachment_ = attach_as_owner();
+    parent_record_ = get_saved_record();
+    client_store_.exited_processes.insert(identity_.process());
+    identity_ = make_identity("2 2 boot");
+    identity_.set_is_orphan(true);
+    client_store_.forks = {identity_};
+  }
+
+  void close_socket() {
+    attachment_->mark_socket_closed();
+    attachment_.reset();
+    grant_requests();
+  }
+
+  std::unique_ptr<Attachment> attachment_;
+  proto::ClientRecord parent_record_;
+};
+
+TEST_F(PresumedForkTest, ReturnsAsItsParentBeforeTheExitIsDetected) {
+  close_socket();
+  EXPECT_EQ(request_acquisition().client_number(), parent_record_.client_number());
+}
+
+TEST_F(PresumedForkTest, KeepsTheRecordOnlyUntilItsOwnExit) {
+  close_socket();
+  run_for(1s);
+  EXPECT_EQ(get_saved_record().identity().process(), identity_.process());
+  client_store_.exited_processes.insert(identity_.process());
+  client_store_.forks = {make_identity("3 3 boot")};
+  run_for(1s);
+  EXPECT_THAT(client_store_.records, IsEmpty());
+}
+
+TEST_F(PresumedForkTest, InheritsOnlyTheFirstAccessOfAnOpenConnection) {
+  const OwnershipRequest request = request_acquisition();
+  EXPECT_NE(request.client_number(), parent_record_.client_number());
+  EXPECT_EQ(request.first_access_index(), parent_record_.first_access_index());
+}
+
+TEST_F(ClientTableTest, EachWorkerThatHasConnectedStaysTheClientOfItsExitedProgram) {
+  identity_.set_process("first worker");
+  auto first = attach_as_owner();
+  identity_.set_process("second worker");
+  attach_volume().reset();
+  first.reset();
+  const std::uint64_t number = get_saved_record().client_number();
+  client_store_.exited_processes = {"vm", "first worker"};
+  restart_gateway();
+  run_for(1s);
+  identity_ = make_identity("second worker");
+  EXPECT_EQ(request_acquisition().client_number(), number);
+}
+
+TEST_F(ClientTableTest, RefusedWriteOfAKilledOwnerDoesNotDelayItsRelease) {
+  auto attachment = attach_as_owner();
+  write_blocks(*attachment, 1);
+  attachment->mark_socket_closed();
+  attachment.reset();
+  reply_to(take_write(), ReplyStatus::kRetryLater);
+  take_ownership_request(OwnershipRequest::RELEASE);
+}
+
+TEST_F(ClientTableTest, FormerNameOpensARenamedVolumeOnlyForAPinnedReconnect) {
+  auto attachment = attach_volume();
+  attachment->mark_socket_closed();
+  attachment.reset();
+  record_.mutable_spec()->set_name("renamed");
+  push_record();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    identity_ = make_identity("vm");
+    EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kFailedPrecondition);
+    identity_ = make_identity("vm", kVolume);
+    EXPECT_TRUE(find_volume("disk"));
+    identity_ = make_identity("new", kVolume);
+    EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kNotFound);
+    restart_gateway();
+  }
+}
+
+TEST_F(ClientTableTest, ReleaseDoesNotWaitForTheSaveOfARecord) {
+  auto attachment = attach_as_owner();
+  attachment->mark_socket_closed();
+  attachment.reset();
+  const OwnershipRequest release = take_ownership_request(OwnershipRequest::RELEASE);
+  client_store_.latency = 1h;
+  attachment = start_attachment();
+  attachment->mark_socket_closed();
+  attachment.reset();
+  reply_to(release, OwnershipReply::STALE_VERSION);
+  take_ownership_request(OwnershipRequest::RELEASE);
+}
+
+TEST_F(ClientTableTest, SilenceOfTheOwnerCountsOnlyWithinOneHold) {
+  const auto attachment = attach_volume();
+  write_blocks(*attachment, 1);
+  reply_to(take_ownership_request(OwnershipRequest::ACCESS));
+  OwnershipReply held;
+  held.mutable_owner()->set_process_id(1);
+  held.set_owner_silence_ms(27'000);
+  held.set_retry_after_ms(100);
+  for (Duration time{}; time < 61s; time += 10ms) {
+    for (const OwnershipRequest& request : take_ownership_requests()) {
+      EXPECT_THAT(request.owner_silence_ms(), testing::AnyOf(0, 27'000));
+      reply_to(request, OwnershipReply::HELD, held);
+    }
+    run_for(10ms);
+  }
+  ASSERT_THAT(get_statuses(), ElementsAre(IoStatus::kNotOwner));
+  write_blocks(*attachment, 1);
+  EXPECT_EQ(take_ownership_request(OwnershipRequest::ACQUIRE).owner_silence_ms(), 0);
+}
+
+TEST_F(ClientTableTest, HoldOfAnNvmeExportOutlastsTheResetsOfItsController) {
+  identity_.set_process_id(kExportProcessBit | 1);
+  OwnershipReply held;
+  held.mutable_owner()->set_process_id(1);
+  held.set_retry_after_ms(100);
+  for (int controller_count = 0; controller_count < 2; ++controller_count) {
+    auto attachment = attach_volume();
+    write_blocks(*attachment, 1);
+    for (Duration time{}; time < 30s; time += 10ms) {
+      for (const OwnershipRequest& request : take_ownership_requests()) {
+        const bool is_held = request.operation() == OwnershipRequest::ACQUIRE;
+        reply_to(request, is_held ? OwnershipReply::HELD : OwnershipReply::OK, held);
+      }
+      run_for(10ms);
+    }
+    EXPECT_THAT(results_, SizeIs(controller_count));
+    attachment.reset();
+    for (const OwnershipRequest& request : take_ownership_requests()) {
+      reply_to(request, OwnershipReply::HELD, held);
+    }
+    run_for(10s);
+  }
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kNotOwner));
 }
 
 TEST_F(ClientTableTest, OwnerWithAnOpenSocketIsAliveAfterItsProcessHasExited) {

@@ -27,6 +27,17 @@ constexpr Duration kLookupTimeout = 25s;
 constexpr Duration kCachedLookupTimeout = 200ms;
 constexpr Duration kEvictionInterval = 1min;
 constexpr Duration kCacheLifetime = 1h;
+// The saved credentials apply if the config service has sent none by then. The servers of the
+// restored volumes have meanwhile relayed the later revocations.
+constexpr Duration kSavedCredentialsDelay = 2s;
+// Above any volume's or snapshot's name. It bounds the size of a request to the config service.
+constexpr std::size_t kMaxNameSize = 512;
+
+// Protobuf drops a whole message if one of its strings is not UTF-8.
+bool is_valid_name(const std::string& name) {
+  return !name.empty() && name.size() <= kMaxNameSize &&
+         std::ranges::all_of(name, [](char byte) { return byte >= ' ' && byte <= '~'; });
+}
 
 Buffer allocate_zeroes() {
   Buffer zeroes = Buffer::allocate(kMaxTransferBlockCount * kBlockSize);
@@ -52,9 +63,15 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
       progress_timer_(loop),
       eviction_timer_(loop),
       connection_keeper_(loop, transport),
-      connection_timer_(loop) {
+      connection_timer_(loop),
+      credentials_timer_(loop) {
   transport.set_handler(this);
   restore_sessions();
+  credentials_timer_.start(kSavedCredentialsDelay, [this] {
+    if (const auto saved = context_.client_store.load_credentials(); saved.revision() != 0) {
+      apply_credentials(saved);
+    }
+  });
   evict_unused_volumes();
   connect_to_members();
 }
@@ -85,6 +102,11 @@ void Gateway::restore_sessions() {
     volume_ids_[record.volume().name()].insert(record.volume().id());
     client->restore_session(record);
   }
+  // The readers of snapshots have no records.
+  for (const VolumeId volume : context_.client_store.load_used_volumes()) {
+    get_client_by_id(volume);
+  }
+  context_.processes.schedule_check();
 }
 
 // Its record comes with the subscription, or until then from the ClientStore.
@@ -127,6 +149,12 @@ void Gateway::list_earlier_snapshots(const std::string& name, const proto::Clien
 }
 
 void Gateway::look_up_volume(const Lookup& lookup, LookupCallback callback) {
+  if (!is_valid_name(lookup.name)) {
+    context_.loop.start_timer(0ns, lifetime_.guard([callback = std::move(callback)]() mutable {
+      callback(make_error(ErrorCode::kNotFound, "invalid name"));
+    }));
+    return;
+  }
   const bool is_cached = find_named_client(lookup.name, lookup.identity) != nullptr;
   config_.look_up_volume(
       lookup.name, lookup.identity.tenant(), is_cached ? kCachedLookupTimeout : kConfigTimeout,
@@ -147,6 +175,13 @@ void Gateway::look_up_volume(const Lookup& lookup, LookupCallback callback) {
               format_export_name(spec.name(), spec.id())));
         } else if (client->is_deleted_for_guests()) {
           callback(client->get_clients().describe_volume(lookup.identity));
+        } else if (spec.name() != lookup.name && !is_pinned(lookup.identity)) {
+          // This may be a reconnect to the renamed volume as well as a client of the name's next.
+          count_probe("gateway.former_name_refused");
+          callback(make_error(ErrorCode::kFailedPrecondition,
+                              "this process has used that name for the volume that is now '{}'; "
+                              "open a pinned name",
+                              format_export_name(spec.name(), spec.id())));
         } else {
           confirm_volume(*client, lookup, std::move(callback));
         }
@@ -157,13 +192,14 @@ void Gateway::look_up_volume(const Lookup& lookup, LookupCallback callback) {
 // while the chain of its previous volume works and does not know that the volume is hidden.
 void Gateway::confirm_volume(VolumeClient& client, const Lookup& lookup, LookupCallback callback) {
   const auto pending = std::make_shared<LookupCallback>(std::move(callback));
-  const auto handle_answer = std::make_shared<Callback>([this, &client, lookup, pending] {
-    if (client.is_deleted_for_guests()) {
-      look_up_volume(lookup, std::exchange(*pending, nullptr));
-    } else {
-      std::exchange(*pending, nullptr)(client.get_clients().describe_volume(lookup.identity));
-    }
-  });
+  const auto handle_answer =
+      std::make_shared<Callback>([this, &client, lookup, pending, name = client.get_spec().name()] {
+        if (client.is_deleted_for_guests() || client.get_spec().name() != name) {
+          look_up_volume(lookup, std::exchange(*pending, nullptr));
+        } else {
+          std::exchange(*pending, nullptr)(client.get_clients().describe_volume(lookup.identity));
+        }
+      });
   client.probe_chain(handle_answer);
   context_.loop.start_timer(std::max(lookup.deadline - context_.loop.get_time(), 0ns),
                             lifetime_.guard([name = lookup.name, pending, handle_answer] {
@@ -192,7 +228,8 @@ VolumeClient* Gateway::find_named_client(const std::string& name,
   return bound != nullptr || is_pinned(identity) ? bound : find_newest_client(name, identity);
 }
 
-// Returns the volume that `identity` names by its id, or that it is attached to under `name`.
+// Returns the volume that has `name` and the id in `identity`, or that `identity` has opened as
+// `name` and may reconnect to.
 VolumeClient* Gateway::find_bound_client(const std::string& name,
                                          const proto::ClientIdentity& identity) const {
   const auto entry = volume_ids_.find(name);
@@ -205,8 +242,11 @@ VolumeClient* Gateway::find_bound_client(const std::string& name,
     if (!is_visible_to(client.get_spec(), identity.tenant())) {
       continue;
     }
-    if ((volume == pinned_id && !client.is_deleted_for_guests()) ||
-        ((volume == pinned_id || pinned_id == 0) && client.get_clients().is_bound(identity))) {
+    const ClientTable& clients = client.get_clients();
+    if ((volume == pinned_id && client.get_spec().name() == name &&
+         !client.is_deleted_for_guests()) ||
+        ((volume == pinned_id || pinned_id == 0) && clients.has_used_name(identity, name) &&
+         clients.is_bound(identity))) {
       return &client;
     }
   }
@@ -220,10 +260,10 @@ VolumeClient* Gateway::find_newest_client(const std::string& name,
     return nullptr;
   }
   for (const VolumeId volume : std::views::reverse(entry->second)) {
-    if (VolumeClient* client = find_client(volume);
-        client->get_spec().name() == name && !client->is_deleted_for_guests()) {
-      return client->has_chain() && is_visible_to(client->get_spec(), identity.tenant()) ? client
-                                                                                         : nullptr;
+    if (VolumeClient* client = find_client(volume); client->get_spec().name() == name &&
+                                                    !client->is_deleted_for_guests() &&
+                                                    client->has_chain()) {
+      return is_visible_to(client->get_spec(), identity.tenant()) ? client : nullptr;
     }
   }
   return nullptr;
@@ -474,6 +514,12 @@ VolumeClient& Gateway::add_client(const proto::Volume& record) {
 }
 
 void Gateway::handle_credentials(const proto::GatewayUpdate::Credentials& credentials) {
+  credentials_timer_.cancel();
+  context_.client_store.save_credentials(credentials);
+  apply_credentials(credentials);
+}
+
+void Gateway::apply_credentials(const proto::GatewayUpdate::Credentials& credentials) {
   credentials_revision_ = credentials.revision();
   proto::GatewayUpdate::Credentials update = credentials;
   RevocationLog::Revocations later_revocations;
@@ -505,7 +551,7 @@ void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange&
   proto::GatewayUpdate::Credentials unchanged;
   unchanged.set_revision(credentials_revision_);
   unchanged.set_base_revision(credentials_revision_);
-  handle_credentials(unchanged);
+  apply_credentials(unchanged);
 }
 
 void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
@@ -549,7 +595,11 @@ void Gateway::evict_unused_volumes() {
   parents_->evict_unused_readers();
   absl::erase_if(clients_, [&](const auto& entry) {
     const auto& [volume, client] = entry;
-    if (client->get_unused_since() > now - (client->is_deleted() ? 0ns : kCacheLifetime)) {
+    const TimePoint unused_since = client->get_unused_since();
+    if (client->is_deleted() || unused_since <= now - kEvictionInterval) {
+      context_.client_store.release_volume(volume);
+    }
+    if (unused_since > now - (client->is_deleted() ? 0ns : kCacheLifetime)) {
       return false;
     }
     config_.unsubscribe(volume);

@@ -117,6 +117,7 @@ class Gateway final : public VolumeDirectory,
   void connect_to_members();
   VolumeClient& add_client(const proto::Volume& record);
   void restore_sessions();
+  void apply_credentials(const proto::GatewayUpdate::Credentials& credentials);
   void start_progress_timer();
   void check_progress();
   void evict_unused_volumes();
@@ -146,6 +147,7 @@ class Gateway final : public VolumeDirectory,
   Timer eviction_timer_;
   ConnectionKeeper connection_keeper_;
   Timer connection_timer_;
+  Timer credentials_timer_;
   Lifetime lifetime_;
 };
 

@@ -9,6 +9,7 @@
 #include "gateway/backlog_queue.h"
 #include "gateway/client_store.h"
 #include "gateway/exclusion_client.h"
+#include "gateway/process_monitor.h"
 #include "gateway/server_monitor.h"
 #include "gateway/zone_sharing.h"
 #include "io/event_loop.h"
@@ -36,6 +37,7 @@ struct GatewayContext {
   Buffer zeroes;  // As long as the largest fragment.
   ExclusionClient exclusion{loop, transport, monitor};
   BacklogQueue backlogs{loop};
+  ProcessMonitor processes{loop, client_store};
   GatewayStatistics statistics;
   absl::flat_hash_set<VolumeClient*> volumes;
   Format zone_format = client_store.load_zone_format();

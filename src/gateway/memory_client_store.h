@@ -34,17 +34,26 @@ class MemoryClientStore final : public ClientStore {
       return record.volume().id() == volume && may_have_number(record, client_number);
     });
   }
+  std::vector<VolumeId> load_used_volumes() override {
+    return {used_volumes.begin(), used_volumes.end()};
+  }
   std::optional<proto::Volume> load_volume(VolumeId volume) override {
     return volumes.contains(volume) ? std::optional(volumes[volume]) : std::nullopt;
   }
-  void save_volume(const proto::Volume& volume) override { volumes[volume.spec().id()] = volume; }
+  void save_volume(const proto::Volume& volume) override {
+    volumes[volume.spec().id()] = volume;
+    used_volumes.insert(volume.spec().id());
+  }
+  void release_volume(VolumeId volume) override { used_volumes.erase(volume); }
+  Credentials load_credentials() override { return credentials; }
+  void save_credentials(const Credentials& /*update*/) override {}
   Format load_zone_format() override { return zone_format; }
   void save_zone_format(Format format) override { zone_format = format; }
   bool is_process_running(const std::string& process) override {
     return !exited_processes.contains(process);
   }
-  std::vector<proto::ClientIdentity> list_forks(const proto::ClientIdentity& /*client*/) override {
-    return forks;
+  void find_forks(const proto::ClientIdentity& /*client*/, ForksCallback callback) override {
+    loop->start_timer(0ns, [this, callback = std::move(callback)]() mutable { callback(forks); });
   }
 
   EventLoop* loop = nullptr;
@@ -52,6 +61,8 @@ class MemoryClientStore final : public ClientStore {
   double start_time = 0;
   std::map<std::pair<std::uint64_t, std::uint32_t>, proto::ClientRecord> records;
   std::map<VolumeId, proto::Volume> volumes;
+  std::set<VolumeId> used_volumes;
+  Credentials credentials;
   Format zone_format = Format::k2;
   std::set<std::string> exited_processes;
   std::vector<proto::ClientIdentity> forks;

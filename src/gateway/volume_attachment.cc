@@ -40,8 +40,9 @@ bool VolumeAttachment::prepare_acquisition(Callback& callback) {
   }
   if (request_count_ == 0) {
     ++request_count_;
+    is_acquisition_awaited_ = true;
     auto completion = [this, callback = std::move(callback)](const IoResult& result) mutable {
-      acquisition_status_ = result.status;
+      acquisition_status_ = is_acquisition_awaited_ ? result.status : IoStatus::kOk;
       preparation_timer_.start(0ns, std::move(callback));
     };
     volume_.submit_request({.attachment = this,
@@ -82,6 +83,8 @@ bool VolumeAttachment::prepare_transfer(Access access, std::uint64_t byte_count,
 bool VolumeAttachment::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
   return volume_.has_delayed_volume(is_selected);
 }
+
+IoStatus VolumeAttachment::get_flush_status() const { return volume_.check_session(session_); }
 
 void VolumeAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
   submit_request({.kind = RequestKind::kRead,
@@ -125,6 +128,7 @@ void VolumeAttachment::submit_request(GuestRequest request) {
   request.is_prepaid |= std::exchange(prepaid_bytes_, 0) >=
                         request.remaining_range.end - request.remaining_range.begin;
   if (request.is_write()) {
+    is_acquisition_awaited_ = false;
     request.result.status = std::exchange(acquisition_status_, IoStatus::kOk);
   }
   volume_.submit_request(std::move(request));

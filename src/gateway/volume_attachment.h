@@ -22,6 +22,7 @@ class VolumeAttachment : public Attachment {
   bool prepare_transfer(Access access, std::uint64_t byte_count, Callback callback) override;
   [[nodiscard]] bool has_delayed_volume(
       absl::FunctionRef<bool(VolumeId)> is_selected) const override;
+  [[nodiscard]] IoStatus get_flush_status() const override;
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void write(std::uint64_t offset, Buffer data, Completion completion) override;
   void zero(std::uint64_t offset, std::uint64_t length, Completion completion) override;
@@ -62,6 +63,7 @@ class VolumeAttachment : public Attachment {
   Timer close_timer_;
   std::uint64_t prepaid_bytes_ = 0;
   IoStatus acquisition_status_ = IoStatus::kOk;  // From prepare_transfer, for the next write.
+  bool is_acquisition_awaited_ = false;          // That write has not started by other means.
   Timer preparation_timer_;
   Lifetime lifetime_;
 };

@@ -85,6 +85,11 @@ void VolumeClient::add_reference() {
   }
 }
 
+void VolumeClient::remove_reference() {
+  --reference_count_;
+  detach_time_ = context_.loop.get_time();
+}
+
 std::shared_ptr<const void> VolumeClient::track_wait(VolumeId export_id) {
   if (tracked_waits_.size() == tracked_waits_.capacity()) {
     std::erase_if(tracked_waits_, [](const auto& wait) { return wait.expired(); });
@@ -373,12 +378,17 @@ void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
   }
 }
 
-IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
+IoStatus VolumeClient::check_session(const ClientSession& session) const {
   if (is_deleted_for_guests()) {
     return IoStatus::kDeleted;
   }
-  if (request.attachment->get_session().record.is_rolled_back()) {
-    return IoStatus::kRolledBack;
+  return session.record.is_rolled_back() ? IoStatus::kRolledBack : IoStatus::kOk;
+}
+
+IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
+  if (const IoStatus status = check_session(request.attachment->get_session());
+      status != IoStatus::kOk) {
+    return status;
   }
   if (request.is_write() && get_spec().is_read_only() && !is_restored_) {
     return IoStatus::kReadOnly;

@@ -72,7 +72,7 @@ class VolumeClient final : private ClientSession::Handler {
 
   // For the readers of snapshots. The volume stays in the cache while it has a reference.
   void add_reference();
-  void remove_reference() { --reference_count_; }
+  void remove_reference();
   // Takes a valid read, query or fill that belongs to no attachment. Its completion always runs.
   void submit_internal_request(GuestRequest request);
   // While the result exists, a guest of this volume or of its snapshot `export_id` counts as
@@ -88,6 +88,8 @@ class VolumeClient final : private ClientSession::Handler {
   // The attachment is being destroyed, after close_attachment or instead of it.
   void remove_attachment(VolumeAttachment* attachment, DisconnectReason reason);
   void submit_request(GuestRequest request);
+  // Returns the status with which every request of `session` fails, or kOk.
+  [[nodiscard]] IoStatus check_session(const ClientSession& session) const;
   // Returns whether the chain has just answered, and the rate limits admit `byte_count` bytes soon.
   [[nodiscard]] bool can_transfer_promptly(std::uint64_t byte_count) const;
   // Returns whether requests wait and the chain has answered none for a second.

@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <ranges>
+#include <set>
 
 #include "base/assign_or_return.h"
 #include "base/block.h"
@@ -18,9 +19,10 @@ constexpr Duration kRetryDelay = 1s;
 // The file is replaced when it exceeds twice its compacted size and this.
 constexpr std::size_t kMinCompactionSize = 256 * kKiB;
 
-Result<ClientLog> load_log(const std::filesystem::path& path) {
+Result<ClientLog> load_log(const std::filesystem::path& path, const WriteMarker& marker) {
   const ClientLog::Clocks clocks{get_boot_id(), get_boot_time(),
-                                 to_seconds(std::chrono::system_clock::now().time_since_epoch())};
+                                 to_seconds(std::chrono::system_clock::now().time_since_epoch()),
+                                 marker.read_time()};
   std::ifstream file(path, std::ios::binary);
   if (!file && errno == ENOENT) {
     ClientLog log = ClientLog::create(clocks);
@@ -33,13 +35,7 @@ Result<ClientLog> load_log(const std::filesystem::path& path) {
   if (error || !file.read(bytes.data(), std::ssize(bytes))) {
     return make_file_error("read", path, error ? error.value() : errno);
   }
-  Result<ClientLog> log = ClientLog::decode(bytes, clocks);
-  if (!log) {
-    return make_error(ErrorCode::kCorruption,
-                      "'{}' is {}: delete it to start without the gateway's record of clients",
-                      path.string(), log.error().message);
-  }
-  return log;
+  return ClientLog::decode(bytes, clocks);
 }
 
 }  // namespace
@@ -50,9 +46,9 @@ class ClientFile::Store final : public ClientStore {
       : file_(file), loop_(loop), is_local_(std::move(is_local)) {}
 
   std::vector<proto::ClientRecord> load_records() override {
+    const std::scoped_lock lock(file_.log_mutex_);
     std::vector<proto::ClientRecord> records;
-    std::ranges::copy_if(std::views::values(file_.initial_log_.records),
-                         std::back_inserter(records),
+    std::ranges::copy_if(std::views::values(file_.log_.records), std::back_inserter(records),
                          [this](const auto& record) { return is_local_(record.volume().name()); });
     return records;
   }
@@ -92,18 +88,64 @@ class ClientFile::Store final : public ClientStore {
         [&](const auto& entry) { return may_have_number(entry.second, client_number); });
   }
 
+  std::vector<VolumeId> load_used_volumes() override {
+    const std::scoped_lock lock(file_.log_mutex_);
+    std::vector<VolumeId> ids;
+    for (const auto& [id, volume] : file_.log_.volumes) {
+      if (!file_.log_.released_volumes.contains(id) && is_local_(volume.spec().name())) {
+        use_volume(id);
+        ids.push_back(id);
+      }
+    }
+    return ids;
+  }
+
   std::optional<proto::Volume> load_volume(VolumeId volume) override {
-    const auto& volumes = file_.initial_log_.volumes;
+    const std::scoped_lock lock(file_.log_mutex_);
+    const auto& volumes = file_.log_.volumes;
     return volumes.contains(volume) ? std::optional(volumes.at(volume)) : std::nullopt;
   }
 
   void save_volume(const proto::Volume& volume) override {
+    use_volume(volume.spec().id());
     proto::ClientRecords entry;
     (*entry.mutable_volumes())[volume.spec().id()] = volume;
     file_.add_entry(std::move(entry));
   }
 
-  Format load_zone_format() override { return to_format(file_.initial_log_.zone_format); }
+  void release_volume(VolumeId volume) override {
+    if (used_volumes_.erase(volume) == 0) {
+      return;
+    }
+    file_.background_.get().post([&file = file_, volume] {
+      if (--file.user_counts_.at(volume) == 0) {
+        file.user_counts_.erase(volume);
+        proto::ClientRecords entry;
+        entry.add_released_volume_ids(volume);
+        file.append_entry(std::move(entry));
+      }
+    });
+  }
+
+  Credentials load_credentials() override {
+    const std::scoped_lock lock(file_.log_mutex_);
+    return file_.log_.get_credentials();
+  }
+
+  void save_credentials(const Credentials& update) override {
+    file_.background_.get().post([&file = file_, update] {
+      if (file.log_.needs_update(update)) {
+        proto::ClientRecords entry;
+        *entry.mutable_credentials() = update;
+        file.append_entry(std::move(entry));
+      }
+    });
+  }
+
+  Format load_zone_format() override {
+    const std::scoped_lock lock(file_.log_mutex_);
+    return to_format(file_.log_.zone_format);
+  }
 
   void save_zone_format(Format format) override {
     proto::ClientRecords entry;
@@ -115,34 +157,44 @@ class ClientFile::Store final : public ClientStore {
     return catena::is_process_running(process);
   }
 
-  // The thousands of clients of one exited process share a search.
-  std::vector<proto::ClientIdentity> list_forks(const proto::ClientIdentity& client) override {
-    if (std::exchange(searched_program_, client.program()) != client.program()) {
-      forks_.clear();
-      if (client.program().ends_with(get_boot_id())) {
-        forks_ = list_orphaned_forks().value_or(forks_);
-      }
-      std::erase_if(forks_, [&](const auto& fork) { return !may_be_fork_of(fork, client); });
-    }
-    return forks_;
+  void find_forks(const proto::ClientIdentity& client, ForksCallback callback) override {
+    file_.fork_finder_.find_forks(client, [&loop = loop_, callback = std::move(callback)](
+                                              std::vector<proto::ClientIdentity> forks) mutable {
+      loop.post([callback = std::move(callback), forks = std::move(forks)]() mutable {
+        callback(std::move(forks));
+      });
+    });
   }
 
  private:
+  void use_volume(VolumeId volume) {
+    if (used_volumes_.insert(volume).second) {
+      file_.background_.get().post([&file = file_, volume] { ++file.user_counts_[volume]; });
+    }
+  }
+
   ClientFile& file_;
   UringLoop& loop_;
   std::function<bool(const std::string&)> is_local_;
-  std::string searched_program_;
-  std::vector<proto::ClientIdentity> forks_;
+  std::set<VolumeId> used_volumes_;
 };
 
 Result<std::unique_ptr<ClientFile>> ClientFile::open(const std::filesystem::path& path) {
-  CATENA_ASSIGN_OR_RETURN(ClientLog log, load_log(path));
+  CATENA_ASSIGN_OR_RETURN(WriteMarker marker, WriteMarker::open(path));
+  CATENA_ASSIGN_OR_RETURN(ClientLog log, load_log(path, marker));
   CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
-  return std::make_unique<ClientFile>(path, std::move(log), std::move(loop));
+  CATENA_ASSIGN_OR_RETURN(auto fork_loop, UringLoop::create());
+  return std::make_unique<ClientFile>(path, std::move(log), std::move(marker), std::move(loop),
+                                      std::move(fork_loop));
 }
 
-ClientFile::ClientFile(std::filesystem::path path, ClientLog log, std::unique_ptr<UringLoop> loop)
-    : path_(std::move(path)), initial_log_(std::move(log)), background_(std::move(loop)) {}
+ClientFile::ClientFile(std::filesystem::path path, ClientLog log, WriteMarker marker,
+                       std::unique_ptr<UringLoop> loop, std::unique_ptr<UringLoop> fork_loop)
+    : path_(std::move(path)),
+      log_(std::move(log)),
+      marker_(std::move(marker)),
+      fork_finder_(std::move(fork_loop)),
+      background_(std::move(loop)) {}
 
 ClientFile::~ClientFile() {
   background_.get().post([this] { write_entries(); });
@@ -156,20 +208,28 @@ std::unique_ptr<ClientStore> ClientFile::create_store(
 void ClientFile::add_entry(proto::ClientRecords entry, Callback callback) {
   background_.get().post(
       [this, entry = std::move(entry), callback = std::move(callback)]() mutable {
-        if (unwritten_entries_.empty()) {
-          background_.get().defer([this] { write_entries(); });
-        }
-        {
-          const std::scoped_lock lock(log_mutex_);
-          log_.apply_entry(entry);
-        }
-        if (!has_failed_) {  // Otherwise the file is replaced.
-          unwritten_entries_ += ClientLog::encode_entry(entry);
-        }
-        if (callback) {
-          callbacks_.push_back(std::move(callback));
-        }
+        append_entry(std::move(entry), std::move(callback));
       });
+}
+
+void ClientFile::append_entry(proto::ClientRecords entry, Callback callback) {
+  if (unwritten_entries_.empty()) {
+    background_.get().defer([this] { write_entries(); });
+  }
+  if (!entry.has_coverage()) {
+    *entry.mutable_coverage() = log_.coverage;
+  }
+  entry.mutable_coverage()->set_write_time(get_boot_time());
+  {
+    const std::scoped_lock lock(log_mutex_);
+    log_.apply_entry(entry);
+  }
+  if (!has_failed_) {  // Otherwise the file is replaced.
+    unwritten_entries_ += ClientLog::encode_entry(entry);
+  }
+  if (callback) {
+    callbacks_.push_back(std::move(callback));
+  }
 }
 
 void ClientFile::write_entries() {
@@ -177,9 +237,11 @@ void ClientFile::write_entries() {
     return;
   }
   const bool is_compaction_due = size_ > std::max(2 * compacted_size_, kMinCompactionSize);
-  if (const Status status =
-          !file_.is_valid() || is_compaction_due ? replace_file() : append_entries();
-      !status) {
+  Status status = !file_.is_valid() || is_compaction_due ? replace_file() : append_entries();
+  if (status) {
+    status = marker_.write_time(log_.coverage.write_time());
+  }
+  if (!status) {
     if (!std::exchange(has_failed_, true)) {
       spdlog::error("the requests of new clients wait: {}", status.error().message);
     }
@@ -207,6 +269,10 @@ Status ClientFile::append_entries() {
 }
 
 Status ClientFile::replace_file() {
+  {
+    const std::scoped_lock lock(log_mutex_);
+    log_.erase_unneeded_volumes();
+  }
   const std::string content = log_.encode();
   CATENA_RETURN_IF_ERROR(write_file_durably(path_, content, kSecretFileMode));
   file_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -10,6 +11,8 @@
 #include "gateway/client_store.h"
 #include "gateway_process/background_loop.h"
 #include "gateway_process/client_log.h"
+#include "gateway_process/fork_finder.h"
+#include "gateway_process/write_marker.h"
 #include "io/file_descriptor.h"
 
 namespace catena {
@@ -21,7 +24,8 @@ class ClientFile {
  public:
   static Result<std::unique_ptr<ClientFile>> open(const std::filesystem::path& path);
 
-  ClientFile(std::filesystem::path path, ClientLog log, std::unique_ptr<UringLoop> loop);
+  ClientFile(std::filesystem::path path, ClientLog log, WriteMarker marker,
+             std::unique_ptr<UringLoop> loop, std::unique_ptr<UringLoop> fork_loop);
   ClientFile(const ClientFile&) = delete;
   ClientFile& operator=(const ClientFile&) = delete;
   // Writes the remaining changes. The loops of the stores must still exist.
@@ -39,21 +43,24 @@ class ClientFile {
   void add_entry(proto::ClientRecords entry, Callback callback = nullptr);
 
   // These run on the background thread.
+  void append_entry(proto::ClientRecords entry, Callback callback = nullptr);
   void write_entries();
   Status append_entries();
   Status replace_file();
 
   std::filesystem::path path_;
-  const ClientLog initial_log_;
-  std::atomic<double> start_time_ = initial_log_.coverage.start_time();
-  ClientLog log_ = initial_log_;  // Only the background thread changes it.
-  std::mutex log_mutex_;          // For those changes, and for the reads of other threads.
+  ClientLog log_;         // Only the background thread changes it.
+  std::mutex log_mutex_;  // For those changes, and for the reads of other threads.
+  std::atomic<double> start_time_ = log_.coverage.start_time();
+  WriteMarker marker_;
+  std::map<VolumeId, int> user_counts_;  // Of the shards that use each saved volume.
   std::string unwritten_entries_;
   FileDescriptor file_;  // Open only while the file is known to end with a complete entry.
   std::size_t size_ = 0;
   std::size_t compacted_size_ = 0;
   std::vector<Callback> callbacks_;
   bool has_failed_ = false;
+  ForkFinder fork_finder_;
   BackgroundLoop background_;
 };
 

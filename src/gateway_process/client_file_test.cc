@@ -1,6 +1,7 @@
 #include "gateway_process/client_file.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include "base/block.h"
 
@@ -16,6 +17,7 @@ class ClientFileTest : public testing::Test {
   }
   ~ClientFileTest() override {
     close_file();
+    shm_unlink(WriteMarker::get_name(path_).c_str());
     std::error_code ignored;
     remove_all(path_.parent_path(), ignored);
   }
@@ -77,6 +79,34 @@ TEST_F(ClientFileTest, ShardKnowsOfTheClientsThatItDoesNotLoad) {
   EXPECT_THAT(store_->load_records(), testing::IsEmpty());
   EXPECT_TRUE(store_->may_have_client(7, 5));
   EXPECT_FALSE(store_->may_have_client(8, 5));
+}
+
+TEST_F(ClientFileTest, RestoredCopyIsIncomplete) {
+  store_->handle_first_volume_age(0ns);
+  reopen_file();
+  const std::filesystem::path copy_path = path_.parent_path() / "copy";
+  copy_file(path_, copy_path);
+  save_record("local", 1, 1);
+  reopen_file();
+  EXPECT_EQ(store_->get_start_time(), 0);
+  rename(copy_path, path_);
+  reopen_file();
+  EXPECT_GT(store_->get_start_time(), 0);
+}
+
+TEST_F(ClientFileTest, KeepsAChainUntilEveryShardHasReleasedIt) {
+  proto::Volume volume;
+  volume.mutable_spec()->set_id(9);
+  volume.mutable_spec()->set_name("local");
+  store_->save_volume(volume);
+  const auto other_store = file_->create_store(*loop_, nullptr);
+  other_store->save_volume(volume);
+  other_store->release_volume(9);
+  reopen_file();
+  EXPECT_THAT(store_->load_used_volumes(), testing::ElementsAre(9));
+  store_->release_volume(9);
+  reopen_file();
+  EXPECT_FALSE(store_->load_volume(9));
 }
 
 TEST_F(ClientFileTest, IsCompleteOnlyIfItIsOlderThanTheFirstVolume) {

@@ -1,5 +1,7 @@
 #include "gateway_process/client_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstring>
 #include <ranges>
@@ -19,8 +21,20 @@ struct EntryHeader {
   std::uint32_t payload_checksum = 0;
 };
 
-std::unexpected<Error> make_damage_error(std::size_t offset) {
-  return make_error(ErrorCode::kCorruption, "damaged at offset={}", offset);
+// `log` is an earlier state of the file, after which any running process may have used any volume.
+ClientLog mark_incomplete(ClientLog log, const ClientLog::Clocks& clocks, std::string_view cause) {
+  spdlog::warn(
+      "the file of clients {}: a running client that it lacks may write only after `catena volume "
+      "handover`",
+      cause);
+  log.coverage = ClientLog::create(clocks).coverage;
+  for (proto::ClientRecord& record : std::views::values(log.records)) {
+    if (!record.has_first_access_index()) {
+      record.set_first_access_index(0);
+    }
+    record.mutable_identity()->clear_has_handover();
+  }
+  return log;
 }
 
 ClientLog::Key get_key(const proto::ClientRecord& record) {
@@ -28,10 +42,10 @@ ClientLog::Key get_key(const proto::ClientRecord& record) {
 }
 
 // Release 0.2.1 also recorded remote clients, and hidden processes under a name without a pid.
-Result<ClientLog> import_old_file(std::string_view bytes, const ClientLog::Clocks& clocks) {
+ClientLog import_old_file(std::string_view bytes, const ClientLog::Clocks& clocks) {
   proto::ClientRecords file;
   if (!file.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_damage_error(0);
+    return mark_incomplete({}, clocks, "is damaged");
   }
   ClientLog log = ClientLog::create(clocks);
   if (file.creation_time() != 0) {
@@ -68,12 +82,14 @@ ClientLog ClientLog::create(const Clocks& clocks) {
   ClientLog log;
   log.coverage.set_boot_id(clocks.boot_id);
   log.coverage.set_start_time(clocks.boot_time);
+  log.coverage.set_write_time(clocks.boot_time);
   return log;
 }
 
-Result<ClientLog> ClientLog::decode(std::string_view bytes, const Clocks& clocks) {
+ClientLog ClientLog::decode(std::string_view bytes, const Clocks& clocks) {
   if (!bytes.starts_with(kMagic)) {
-    return import_old_file(bytes, clocks);
+    ClientLog log = import_old_file(bytes, clocks);
+    return clocks.write_time == 0 ? log : mark_incomplete(std::move(log), clocks, "is an old copy");
   }
   ClientLog log;
   std::size_t offset = kMagic.size();
@@ -96,12 +112,18 @@ Result<ClientLog> ClientLog::decode(std::string_view bytes, const Clocks& clocks
   }
   // Only a power loss tears an entry, and it also ends every process that the entry could describe.
   const bool is_same_boot = log.coverage.boot_id() == clocks.boot_id;
-  if (offset == kMagic.size() || (is_damaged && is_same_boot)) {
-    return make_damage_error(offset);
-  }
   if (!is_same_boot) {
+    log.coverage.Clear();
     log.coverage.set_boot_id(clocks.boot_id);
-    log.coverage.set_start_time(0);
+    log.credentials_revision = 0;
+    log.credentials.clear();
+  }
+  log.erase_unneeded_volumes();
+  if (offset == kMagic.size() || (is_damaged && is_same_boot)) {
+    return mark_incomplete(std::move(log), clocks, fmt::format("is damaged at offset={}", offset));
+  }
+  if (log.coverage.write_time() < clocks.write_time) {
+    return mark_incomplete(std::move(log), clocks, "is an old copy");
   }
   return log;
 }
@@ -121,13 +143,10 @@ std::string ClientLog::encode() const {
   for (const proto::ClientRecord& record : std::views::values(records)) {
     *entry.add_records() = record;
   }
-  // Only the volumes that have a client, and their ancestors, are needed.
-  for (const proto::ClientRecord& record : std::views::values(records)) {
-    for (auto volume = volumes.find(record.volume().id());
-         volume != volumes.end() &&
-         entry.mutable_volumes()->insert({volume->first, volume->second}).second;) {
-      volume = volumes.find(volume->second.spec().parent().volume_id());
-    }
+  entry.mutable_volumes()->insert(volumes.begin(), volumes.end());
+  entry.mutable_released_volume_ids()->Assign(released_volumes.begin(), released_volumes.end());
+  if (credentials_revision != 0) {
+    *entry.mutable_credentials() = get_credentials();
   }
   return std::string(kMagic) + encode_entry(entry);
 }
@@ -142,18 +161,58 @@ void ClientLog::apply_entry(const proto::ClientRecords& entry) {
   }
   for (const auto& [id, volume] : entry.volumes()) {
     volumes[id] = volume;
+    released_volumes.erase(id);
   }
+  released_volumes.insert(entry.released_volume_ids().begin(), entry.released_volume_ids().end());
   for (const proto::ClientRecord& record : entry.erased_records()) {
-    const Key key = get_key(record);
-    records.erase(key);
-    if (const auto next = records.lower_bound({key.first, 0});
-        (next == records.end() || next->first.first != key.first) &&
-        std::ranges::none_of(std::views::values(volumes), [&](const proto::Volume& volume) {
-          return volume.spec().parent().volume_id() == key.first;
-        })) {
-      volumes.erase(key.first);
+    records.erase(get_key(record));
+  }
+  if (entry.has_credentials()) {
+    const proto::GatewayUpdate::Credentials& update = entry.credentials();
+    credentials_revision = update.revision();
+    if (update.base_revision() == 0) {
+      credentials.clear();
+    }
+    for (const std::string& tenant : update.changed_tenants()) {
+      credentials.erase(tenant);
+    }
+    for (const proto::TenantCredential& credential : update.credentials()) {
+      credentials[credential.tenant()].push_back(credential);
     }
   }
+}
+
+void ClientLog::erase_unneeded_volumes() {
+  std::set<VolumeId> needed_volumes;
+  const auto add_with_ancestors = [&](VolumeId id) {
+    while (volumes.contains(id) && needed_volumes.insert(id).second) {
+      id = volumes.at(id).spec().parent().volume_id();
+    }
+  };
+  for (const Key& key : std::views::keys(records)) {
+    add_with_ancestors(key.first);
+  }
+  for (const VolumeId id : std::views::keys(volumes)) {
+    if (!released_volumes.contains(id)) {
+      add_with_ancestors(id);
+    }
+  }
+  std::erase_if(volumes, [&](const auto& entry) { return !needed_volumes.contains(entry.first); });
+  std::erase_if(released_volumes, [&](VolumeId id) { return !needed_volumes.contains(id); });
+}
+
+// Each shard receives the same changes, in steps of its own.
+bool ClientLog::needs_update(const proto::GatewayUpdate::Credentials& update) const {
+  return update.revision() > credentials_revision && update.base_revision() <= credentials_revision;
+}
+
+proto::GatewayUpdate::Credentials ClientLog::get_credentials() const {
+  proto::GatewayUpdate::Credentials all;
+  all.set_revision(credentials_revision);
+  for (const auto& tenant_credentials : std::views::values(credentials)) {
+    all.mutable_credentials()->Add(tenant_credentials.begin(), tenant_credentials.end());
+  }
+  return all;
 }
 
 }  // namespace catena

@@ -17,7 +17,8 @@
 namespace catena {
 namespace {
 
-constexpr unsigned kForkedWithoutExec = 0x40;  // PF_FORKNOEXEC of the kernel.
+constexpr unsigned kForkedWithoutExec = 0x40;    // PF_FORKNOEXEC of the kernel.
+constexpr unsigned kHasRandomLayout = 0x400000;  // PF_RANDOMIZE.
 
 // From /proc/PID/stat.
 struct ProcessStatus {
@@ -92,6 +93,10 @@ Result<proto::ClientIdentity> identify_process(const ProcessStatus& process) {
   identity.set_process_id(program.id);
   identity.set_command(program.command);
   identity.set_stack_address(program.stack_address);
+  if (program.stack_address != 0 && (program.flags & kHasRandomLayout) != 0) {
+    identity.set_layout_id(fmt::format("{:x} {}", program.stack_address, get_boot_id()));
+  }
+  identity.set_is_orphan((program.flags & kForkedWithoutExec) != 0);
   identity.set_start_time(static_cast<double>(program.start_time) /
                           static_cast<double>(::sysconf(_SC_CLK_TCK)));
   identity.set_description(
@@ -177,13 +182,6 @@ Result<std::vector<proto::ClientIdentity>> list_orphaned_forks() {
   }
   std::ranges::sort(forks, {}, &proto::ClientIdentity::start_time);
   return forks;
-}
-
-bool may_be_fork_of(const proto::ClientIdentity& fork, const proto::ClientIdentity& client) {
-  const bool has_addresses = fork.stack_address() != 0 && client.stack_address() != 0;
-  return fork.start_time() >= client.start_time() &&
-         (has_addresses ? fork.stack_address() == client.stack_address()
-                        : fork.command() == client.command());
 }
 
 proto::ClientIdentity identify_remote_peer(const FileDescriptor& socket) {

@@ -25,8 +25,6 @@ bool is_process_running(const std::string& process);
 // Returns the forks that are clients of their own, because the process that executed their program
 // has exited. Oldest first.
 Result<std::vector<proto::ClientIdentity>> list_orphaned_forks();
-// `fork` is one of those, and `client` is from the current boot.
-bool may_be_fork_of(const proto::ClientIdentity& fork, const proto::ClientIdentity& client);
 
 // Returns an unidentified client that is described by its IP address.
 proto::ClientIdentity identify_remote_peer(const FileDescriptor& socket);

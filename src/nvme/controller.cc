@@ -43,7 +43,8 @@ Controller::Controller(ServerContext& context, Handler& handler, DetachedStream 
                        const proto::NvmeExport& nvme_export, std::unique_ptr<Attachment> attachment)
     : context_(context),
       handler_(handler),
-      identity_{controller_id, request.subsystem_nqn, nvme_export.uuid()},
+      identity_{controller_id, request.subsystem_nqn, nvme_export.uuid(),
+                choose_queue_limits(attachment->get_spec())},
       host_nqn_(request.host_nqn),
       export_number_(nvme_export.number()),
       volume_(attachment->get_spec()),
@@ -272,7 +273,8 @@ Controller::Reply Controller::set_feature(const Command& command) {
       if ((value & 0xffffU) == 0xffff || value >> 16U == 0xffff) {
         return {StatusCode::kInvalidField};
       }
-      io_queue_count_ = std::min({value & 0xffffU, value >> 16U, kMaxIoQueueCount - 1U}) + 1;
+      io_queue_count_ =
+          std::min({value & 0xffffU, value >> 16U, identity_.limits.io_queue_count - 1U}) + 1;
       return get_feature(command);
     case Feature::kEventConfiguration:
       event_configuration_ = value & kNamespaceChangeEvents;

@@ -11,6 +11,8 @@ constexpr std::uint16_t kSectorsPerBlock = kBlockSize / kSectorSize;
 // Transfer limits are powers of two of this.
 constexpr std::size_t kPageSize = 4 * kKiB;
 constexpr std::size_t kMaxWriteZeroesSize = 65536 * kSectorSize;
+constexpr std::uint64_t kMinTransferSize = 2 * kPageSize;  // An MDTS of 0 means no limit.
+constexpr double kMaxBacklogSeconds = 10;                  // A third of Linux's timeout.
 
 // Zeroes, into which fields are written at the byte offsets of the specification.
 class Structure {
@@ -43,7 +45,8 @@ void describe_controller(const ControllerIdentity& identity, Structure& data) {
   data.set_text(64, 8, "1");                                    // FR
   // CMIC: several controllers. Only then does Linux hold I/O across any number of reconnects.
   data.set_integer<std::uint8_t>(76, 0b10);
-  data.set_integer<std::uint8_t>(77, std::countr_zero(kMaxTransferSize / kPageSize));  // MDTS
+  data.set_integer<std::uint8_t>(
+      77, std::countr_zero(identity.limits.transfer_size / kPageSize));  // MDTS
   data.set_integer<std::uint16_t>(78, identity.controller_id);
   data.set_integer<std::uint32_t>(80, kVersion);
   data.set_integer<std::uint32_t>(92, kNamespaceChangeEvents);  // OAES
@@ -93,6 +96,21 @@ void list_namespace_descriptors(const ControllerIdentity& identity, Structure& d
 }
 
 }  // namespace
+
+QueueLimits choose_queue_limits(const proto::VolumeSpec& volume) {
+  // Returns how much of a limit each slot of a single queue gets, up to `max_share`.
+  const auto get_slot_share = [](std::uint64_t limit, double max_share) {
+    const double share = static_cast<double>(limit) * kMaxBacklogSeconds / kMaxQueueSize;
+    return static_cast<std::uint64_t>(limit == 0 ? max_share : std::min(share, max_share));
+  };
+  const std::uint64_t byte_count =
+      get_slot_share(volume.bandwidth_limit(), kMaxIoQueueCount * kMaxTransferSize);
+  const std::uint64_t queue_count = std::min(byte_count / kMaxTransferSize,
+                                             get_slot_share(volume.iops_limit(), kMaxIoQueueCount));
+  return {static_cast<std::uint16_t>(std::max<std::uint64_t>(queue_count, 1)),
+          static_cast<std::uint32_t>(std::bit_floor(
+              std::clamp<std::uint64_t>(byte_count, kMinTransferSize, kMaxTransferSize)))};
+}
 
 std::optional<Buffer> encode_identify_data(IdentifyKind kind, std::uint32_t namespace_id,
                                            const ControllerIdentity& identity,

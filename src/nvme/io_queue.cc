@@ -114,6 +114,8 @@ void IoQueue::accept_command(const Pdu& pdu) {
     ++context_.statistics.error_counts[EINVAL];
   } else if (request.range.end > set_.get_attachment().get_spec().size_bytes()) {
     record_result(request, {.status = IoStatus::kOutOfRange});
+  } else if (request.opcode == IoOpcode::kFlush) {
+    record_result(request, {.status = set_.get_attachment().get_flush_status()});
   }
   if (request.code != StatusCode::kSuccess) {
     request.data_length = pdu.data_length;  // It is skipped.

@@ -1,14 +1,4 @@
-"""Promise (docs/nbd.md and docs/nvme.md, Ownership): a write to a volume with another owner is held
-for at most 60 s. It then gets a reservation conflict, and the gateway's log names the owner.
-
-With the stock kernel it never does. The writer stays in uninterruptible sleep, the controller
-resets about every 30 s, and the gateway logs no cause. The write lands whenever the owner is
-released.
-
-Cause: kHoldTimeout (src/gateway/client_session.cc) is 60 s, and Linux's I/O timeout is 30 s. The
-reset abandons the held write, so ClientSession::advance calls end_hold, which clears
-held_duration_. The repetition on the next controller starts from 0.
-"""
+"""A held write gets a reservation conflict, although Linux resets the controller after 30 s."""
 import pytest
 
 from harness import make_block, require_condition, wait_until
@@ -19,7 +9,6 @@ from nvme_support import DEVICE
 HOLD_TIMEOUT = 100
 
 
-@pytest.mark.open_bug("default")
 @pytest.mark.parametrize("io_timeout_ms", [None, 600_000], ids=["default", "control_long_timeout"])
 def test_held_write_gets_reservation_conflict(cluster, start_linux_host, io_timeout_ms):
     cluster.run("volume", "create", "v", "--size", "16M")

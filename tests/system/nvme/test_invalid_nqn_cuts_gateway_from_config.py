@@ -1,14 +1,4 @@
-"""Promise (docs/nvme.md, Commands): malformed input ends only its own controller.
-
-One Connect whose subsystem NQN has a byte that is not UTF-8 cuts the gateway's thread off from the
-config service for 10 s. Meanwhile no other client can open a volume that the thread has not cached,
-and the gateway's keep-alives, subscriptions and reports are lost.
-
-Cause: Server::handle_connect (src/nvme/server.cc) passes the NQN's volume name to the lookup
-without the is_valid_export_name check that NBD has. It becomes an element of the Protobuf string
-GatewayRequest.lookup_names, so every replica drops every request of that thread until the lookup
-expires.
-"""
+"""A Connect whose subsystem NQN is not UTF-8 delays no other host."""
 import struct
 import time
 
@@ -28,7 +18,6 @@ def start_connect(address, volume_name):
     return queue
 
 
-@pytest.mark.open_bug("not_utf8")
 @pytest.mark.parametrize("volume_name", [b"v\xff", b"unknown"], ids=["not_utf8", "control"])
 def test_other_host_connects_after_a_malformed_connect(start_cluster, volume_name):
     cluster = start_cluster(settings=["gateway.thread_count=1"])

@@ -41,6 +41,38 @@ std::uint64_t Backlog::measure_end() {
   return end;
 }
 
+std::uint64_t Backlog::get_read_position() const {
+  const std::uint64_t received_position = get_received_position(stream_);
+  return received_position -
+         std::min<std::uint64_t>(stream_.get_input_size(), received_position - 1);
+}
+
+void Backlog::record_arrivals(std::uint64_t number) {
+  while (!arrivals_.empty() && arrivals_.front().end <= parsed_position_) {
+    arrivals_.pop_front();
+  }
+  const std::uint64_t measured_end = measure_end();
+  const std::uint64_t end =
+      measured_end == UINT64_MAX ? get_received_position(stream_) : measured_end;
+  if (arrivals_.empty() || end > arrivals_.back().end) {
+    arrivals_.push_back({end, number});
+  }
+}
+
+std::optional<std::uint64_t> Backlog::find_arrival_number() const {
+  const auto arrival = std::ranges::lower_bound(arrivals_, get_read_position(), {}, &Arrival::end);
+  return arrival == arrivals_.end() ? std::nullopt : std::optional(arrival->number);
+}
+
+std::uint64_t Backlog::find_end_before(std::uint64_t number) const {
+  const auto later = std::ranges::lower_bound(arrivals_, number, {}, &Arrival::number);
+  return later == arrivals_.begin() ? 0 : std::prev(later)->end;
+}
+
+void Backlog::mark_waiting_request() {
+  parsed_position_ = std::max(parsed_position_, get_read_position() - 1);
+}
+
 bool Backlog::check_position(std::uint64_t& end, const IntervalSet& ranges) {
   const bool has_only_reads = end > parsed_position_ && stream_.is_paused() && !may_have_write_();
   if (has_only_reads) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/interval_set.h"
@@ -25,6 +27,20 @@ class Backlog {
   [[nodiscard]] bool may_have_requests() const { return may_have_requests_; }
   // Returns the position after the last byte that the client has sent, or a higher one.
   std::uint64_t measure_end();
+
+  // Each connection's bytes get the number of the measurement that first saw them. These numbers
+  // order the requests of all connections of a client, so waiting for lower ones cannot deadlock.
+
+  // Gives `number`, which must exceed all earlier ones, to the bytes that have none.
+  void record_arrivals(std::uint64_t number);
+  // Returns the number of the request whose header was read last, if it has one.
+  std::optional<std::uint64_t> find_arrival_number() const;
+  // Returns the position after the bytes with a number below `number`.
+  [[nodiscard]] std::uint64_t find_end_before(std::uint64_t number) const;
+  // Records that all requests have started but the one whose header was read last.
+  void mark_waiting_request();
+  [[nodiscard]] std::uint64_t get_parsed_position() const { return parsed_position_; }
+
   // Returns whether no write to `ranges` before `end` can start any more. It may lower `end`.
   bool check_position(std::uint64_t& end, const IntervalSet& ranges);
   // Returns whether the next request must not write `range`, because another connection has
@@ -34,10 +50,19 @@ class Backlog {
   }
 
  private:
+  struct Arrival {
+    std::uint64_t end = 0;
+    std::uint64_t number = 0;
+  };
+
+  // With TLS, it may exceed the true position by the overhead of the buffered records.
+  [[nodiscard]] std::uint64_t get_read_position() const;
+
   EventLoop& loop_;
   const Stream& stream_;
   std::function<bool()> may_have_write_;
   std::uint64_t parsed_position_ = 0;
+  std::deque<Arrival> arrivals_;  // Ascending in both fields.
   std::uint64_t overtaken_end_ = 0;
   IntervalSet overtaken_ranges_;
   TimePoint progress_time_ = loop_.get_time();

@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "front_end/io_failure.h"
 #include "io/socket.h"
+#include "io/socket_diagnostics.h"
 
 namespace catena::nbd {
 namespace {
@@ -18,17 +19,9 @@ constexpr std::size_t kMaxBufferedBytes = 8 * kMiB;
 // A storage server reports at most 16,384 intervals, which are then encoded as extents.
 constexpr std::size_t kMaxBlockStatusBytes = 512 * kKiB;
 
-// The kernel reports what a socket holds, but not what a proxy before it does.
-constexpr std::uint64_t kMaxProxyBacklogBytes = 16 * kMiB;
-// After backpressure, a proxy needs a round trip to refill an empty socket.
-constexpr Duration kRefillDelay = 200ms;
 constexpr std::size_t kMaxReadAheadBytes = 64 * kKiB;
-constexpr Duration kHeldReplyCheckInterval = 1ms;
-// Two connections that both stopped reading at this count would wait for each other.
-constexpr std::size_t kMaxHeldReplyCount = 2048;
 // Of replies that were held, and so have no reserved memory.
 constexpr std::size_t kMaxUnreservedReplyBytes = 64 * kKiB;
-constexpr Duration kPredecessorCheckInterval = 10ms;
 
 bool is_modifying(Command command) {
   return command == Command::kWrite || command == Command::kTrim ||
@@ -41,10 +34,6 @@ bool has_payload(Command command) {
 
 std::size_t get_write_length(const Request& request) {
   return request.command.get() == Command::kWrite ? request.length.get() : 0;
-}
-
-Interval get_range(const Request& request) {
-  return {request.offset.get(), request.offset.get() + request.length.get()};
 }
 
 std::size_t get_payload_memory(const Request& request) {
@@ -118,7 +107,7 @@ void Connection::attach(std::unique_ptr<Attachment> attachment) {
     return;
   }
   attachment_->wait_until_open([this] { stream_.release_output(); });
-  attachment_->set_hangup_check([this] { return poll_socket(POLLRDHUP); });
+  attachment_->set_hangup_check([this] { return has_client_closed_socket(); });
   attachment_->set_spec_callback([this] { handle_spec_changed(); });
   handle_spec_changed();
 }
@@ -138,7 +127,19 @@ bool Connection::is_disconnecting() const {
   if (phase_ != Phase::kServing) {
     return phase_ != Phase::kClosingStream;
   }
-  return poll_socket(POLLRDHUP);
+  return has_client_closed_socket();
+}
+
+// The FIN of a TCP client waits behind its unread requests.
+bool Connection::has_client_closed_socket() const {
+  if (poll_socket(POLLRDHUP)) {
+    return true;
+  }
+  if (backlog_ == nullptr || !backlog_->may_have_requests()) {
+    return false;
+  }
+  const auto peer = query_peer_socket(stream_.get_socket()).value_or(std::nullopt);
+  return peer && peer->inode == 0;
 }
 
 bool Connection::poll_socket(short events) const {
@@ -154,34 +155,9 @@ bool Connection::must_precede(const Connection& later) const {
   if (phase_ == Phase::kServing && is_paused_ && stream_.is_send_blocked()) {
     return false;  // Only its client can end that.
   }
-  return (may_write_ || is_same_client(state_.identity, later.state_.identity)) &&
+  const bool may_have_write = may_write_ || (backlog_ != nullptr && backlog_->may_have_requests());
+  return (may_have_write || is_same_client(state_.identity, later.state_.identity)) &&
          is_disconnecting();
-}
-
-bool Connection::is_sibling(const Connection& other) const {
-  return &other != this && other.backlog_ != nullptr &&
-         is_same_client(state_.identity, other.state_.identity);
-}
-
-void Connection::mark_backlog(Connection& successor) {
-  if (!successor.is_sibling(*this)) {
-    return;
-  }
-  successor.predecessor_barrier_.add_backlog(backlog_);
-  successor.predecessor_barrier_.add_range({0, kMaxVolumeSize});
-  if (may_write_) {
-    backlog_end_ = transferred_bytes_ + kMaxProxyBacklogBytes;
-    has_marked_backlog();
-  }
-}
-
-bool Connection::has_marked_backlog() {
-  const bool has_unread_input =
-      is_paused_ || loop_.get_time() < resume_time_ + kRefillDelay || poll_socket(POLLIN);
-  if (!has_unread_input || stream_.is_send_blocked()) {
-    backlog_end_ = 0;
-  }
-  return transferred_bytes_ < backlog_end_;
 }
 
 bool Connection::check_stalled() {
@@ -199,14 +175,16 @@ void Connection::handle_spec_changed() {
 }
 
 bool Connection::has_capacity() const {
-  return phase_ == Phase::kServing && attachment_ != nullptr && !predecessor_timer_.is_running() &&
-         !is_waiting_for_memory_ && !(split_request_ && request_count_ > 0) &&
+  return phase_ == Phase::kServing && has_started_ && attachment_ != nullptr &&
+         !predecessor_timer_.is_running() && !is_waiting_for_memory_ &&
+         !(split_request_ && request_count_ > 0) &&
          (pending_request_ || (request_count_ < kMaxRequestCount &&
                                reply_memory_.get_unreserved_bytes() < kMaxUnreservedReplyBytes &&
                                memory_account_.get_reserved_bytes() < kMaxBufferedBytes));
 }
 
 void Connection::handle_input() {
+  const std::uint64_t parsed_position = backlog_ != nullptr ? backlog_->get_parsed_position() : 0;
   bool needs_input = false;
   while (!needs_input && has_capacity()) {
     needs_input = !read_request();
@@ -218,6 +196,10 @@ void Connection::handle_input() {
   if (backlog_ != nullptr) {
     backlog_->handle_input_processed(needs_input ||
                                      (!pending_request_ && stream_.get_input_size() == 0));
+    if (backlog_->get_parsed_position() != parsed_position) {
+      wake_waiting_siblings();
+    }
+    start_arrival_timer();
   }
 }
 
@@ -309,6 +291,7 @@ bool Connection::read_request() {
       return false;
     }
     pending_request_ = input->take_value<Request>();
+    is_write_ordered_ = false;
   }
   limit_block_status();
   const Request request = pending_request_.value();
@@ -329,7 +312,7 @@ bool Connection::read_request() {
   if (!payload) {
     return false;
   }
-  if (!check_write_order(request)) {
+  if (is_modifying(command) && !check_write_order(request)) {
     return true;
   }
   pending_request_.reset();
@@ -344,20 +327,6 @@ bool Connection::read_request() {
   }
   if (pending_memory_) {  // The request was answered at once.
     reply_memory_.hold_memory(take_pending_memory(), queued_bytes);
-  }
-  return true;
-}
-
-bool Connection::check_write_order(const Request& request) {
-  if (is_modifying(request.command.get()) && backlog_->is_overtaken(get_range(request))) {
-    if (handler_.has_log_budget()) {
-      spdlog::warn(
-          "closing a connection to volume {}: while its client did not read its replies, "
-          "another connection of that client overtook its writes",
-          volume_.name());
-    }
-    close_stream();
-    return false;
   }
   return true;
 }
@@ -382,26 +351,6 @@ MemoryBudget::Reservation Connection::take_pending_memory() {
   MemoryBudget::Reservation memory = std::move(pending_memory_.value());
   pending_memory_.reset();
   return memory;
-}
-
-bool Connection::check_predecessors() {
-  if (!may_write_ && predecessor_barrier_.check_passed()) {
-    const auto& connections = handler_.get_connections(volume_.id());
-    may_write_ = std::ranges::none_of(
-        connections.begin(),
-        std::ranges::find(connections, this, &std::unique_ptr<Connection>::get),
-        [this](const auto& earlier) {
-          return is_sibling(*earlier) && earlier->has_marked_backlog();
-        });
-  }
-  if (!may_write_) {
-    count_probe("nbd.wait_for_backlog");
-    predecessor_timer_.start(kPredecessorCheckInterval, [this] {
-      resume_if_possible();
-      handle_input();  // The stream reports nothing if pending_request_ was its last input.
-    });
-  }
-  return may_write_;
 }
 
 std::optional<Buffer> Connection::read_write_payload(std::size_t length) {
@@ -464,8 +413,12 @@ void Connection::execute_request(const Request& request, Buffer payload) {
       }
       [[fallthrough]];
     default:
-      // A flush has nothing to do, because every acknowledged write is already durable.
-      writer_.send_success(request, {});
+      if (const IoStatus status = attachment_->get_flush_status(); status != IoStatus::kOk) {
+        const IoFailure failure = describe_failure({.status = status}, Access::kWrite);
+        send_error(request, static_cast<ErrorNumber>(failure.error_number), failure.cause);
+      } else {
+        writer_.send_success(request, {});
+      }
   }
 }
 
@@ -518,46 +471,6 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
     close_stream();
   }
   resume_if_possible();
-}
-
-void Connection::release_write_replies() {
-  if (has_incomplete_reply()) {
-    return;
-  }
-  if (held_replies_.size() >= kMaxHeldReplyCount) {
-    send_held_replies(held_replies_.size());
-  }
-  while (!held_replies_.empty() && !reply_timer_.is_running()) {
-    if (barrier_reply_count_ == 0) {
-      barrier_reply_count_ = held_replies_.size();
-      for (const auto& other : handler_.get_connections(volume_.id())) {
-        // One that has not started may wait for this connection.
-        if (is_sibling(*other) && other->has_started_ && other->backlog_->may_have_requests()) {
-          reply_barrier_.add_backlog(other->backlog_);
-        }
-      }
-      if (!reply_barrier_.is_empty()) {
-        for (const Request& request : held_replies_) {
-          reply_barrier_.add_range(get_range(request));
-        }
-      }
-    }
-    if (reply_barrier_.check_passed()) {
-      send_held_replies(barrier_reply_count_);
-    } else {
-      count_probe("nbd.write_reply_held");
-      reply_timer_.start(kHeldReplyCheckInterval, [this] { release_write_replies(); });
-    }
-  }
-}
-
-void Connection::send_held_replies(std::size_t reply_count) {
-  const auto end = held_replies_.begin() + static_cast<std::ptrdiff_t>(reply_count);
-  std::for_each(held_replies_.begin(), end,
-                [this](const Request& request) { writer_.send_success(request, {}); });
-  held_replies_.erase(held_replies_.begin(), end);
-  barrier_reply_count_ = 0;
-  reply_barrier_ = {};
 }
 
 void Connection::send_error(const Request& request, ErrorNumber error, std::string_view message) {

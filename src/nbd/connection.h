@@ -67,6 +67,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
 
   // Returns whether the client has left, although not all that it sent may have been executed.
   [[nodiscard]] bool is_disconnecting() const;
+  [[nodiscard]] bool has_client_closed_socket() const;
   [[nodiscard]] bool poll_socket(short events) const;
   [[nodiscard]] bool has_capacity() const;
   void resume_if_possible();
@@ -77,13 +78,25 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
                                                            bool (*predicate)(Command)) const;
   // Reads ahead. Returns whether the input of the stream may have a write that has not started.
   bool may_have_unread_write();
-  // Returns false, and closes the connection, if `request` may not write any more.
-  bool check_write_order(const Request& request);
   // Returns false, and pauses the connection, while pending_request_ waits for memory.
   bool reserve_memory();
   MemoryBudget::Reservation take_pending_memory();
-  // Returns false, and pauses the connection, while it may not start to write.
+
+  // In write_order.cc.
+  // Returns false, and closes the connection, if `request` may not write any more.
+  bool check_write_order(const Request& request);
+  // Returns false, and pauses the connection, while the write pending_request_ may not start.
   bool check_predecessors();
+  bool check_first_write();
+  // Returns whether the writes that reached the siblings before pending_request_ have started.
+  bool check_earlier_writes();
+  // Returns whether `other` is a sibling that may have unread writes, and waits for no first write.
+  [[nodiscard]] bool has_competing_backlog(const Connection& other) const;
+  void record_arrivals();
+  // Calls record_arrivals periodically while this connection is paused and has a sibling.
+  void start_arrival_timer();
+  void wait_for_predecessors(Duration delay);
+  void wake_waiting_siblings();
   // Returns whether `other` reads requests for the same session.
   [[nodiscard]] bool is_sibling(const Connection& other) const;
   // Returns whether a proxy may still hold writes from before the last mark_backlog.
@@ -92,6 +105,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // it may overwrite the range, so the reply waits until the original has started.
   void release_write_replies();
   void send_held_replies(std::size_t reply_count);
+
   std::optional<Buffer> read_write_payload(std::size_t length);
   // Returns an empty string for a valid request.
   [[nodiscard]] std::string describe_request_error(const Request& request) const;
@@ -143,6 +157,8 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool may_write_ = false;
   BacklogBarrier predecessor_barrier_;
   Timer predecessor_timer_;
+  bool is_write_ordered_ = false;  // pending_request_ has passed check_earlier_writes.
+  Timer arrival_timer_{loop_};
 
   std::vector<Request> held_replies_;    // The successful writes that are not answered yet.
   std::size_t barrier_reply_count_ = 0;  // The first of them, which wait for reply_barrier_.

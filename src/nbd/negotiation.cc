@@ -18,8 +18,6 @@ constexpr std::size_t kMaxOptionSize = 16 * kKiB;
 constexpr std::size_t kReceiveSize = 4 * kKiB;
 constexpr std::size_t kMaxQueuedOutputBytes = 4 * kKiB;
 constexpr std::size_t kMaxQuotedNameSize = 128;
-// Above any volume's pinned name. It bounds the lookups in one request to the config service.
-constexpr std::size_t kMaxExportNameSize = 512;
 
 template <typename Value>
 std::optional<Value> take_integer(Buffer& data) {
@@ -52,11 +50,6 @@ std::optional<std::vector<std::string>> parse_queries(Buffer data) {
   return data.empty() ? std::optional(queries) : std::nullopt;
 }
 
-bool is_valid_export_name(const std::string& name) {
-  return !name.empty() && name.size() <= kMaxExportNameSize &&
-         std::ranges::all_of(name, [](char byte) { return byte >= ' ' && byte <= '~'; });
-}
-
 }  // namespace
 
 Negotiation::Negotiation(const Context& context, FileDescriptor socket, ClientState state)
@@ -65,6 +58,7 @@ Negotiation::Negotiation(const Context& context, FileDescriptor socket, ClientSt
       state_(std::move(state)),
       timeout_timer_(context.loop),
       transfer_timer_(context.loop) {
+  state_.start_time = context_.loop.get_time();
   start_limits();
   stream_.write_copy(
       get_object_bytes(Greeting{.flags = kHandshakeFixedNewstyle | kHandshakeNoZeroes}));
@@ -84,7 +78,9 @@ Negotiation::Negotiation(const Context& context, DetachedStream stream, ClientSt
 
 void Negotiation::start_limits() {
   stream_.limit_receive_size(kReceiveSize);
-  timeout_timer_.start(kNegotiationTimeout, [this] { context_.handler.remove_negotiation(this); });
+  timeout_timer_.start(
+      std::max(state_.start_time + kNegotiationTimeout - context_.loop.get_time(), 0ns),
+      [this] { context_.handler.remove_negotiation(this); });
 }
 
 void Negotiation::handle_input() {
@@ -275,7 +271,7 @@ void Negotiation::handle_meta_context(Option option, Buffer data) {
     return;
   }
   const auto is_bitmap_query = [](const std::string& query) { return query.starts_with("qemu:"); };
-  if (!is_snapshot_name(*name) || !is_valid_export_name(*name) ||
+  if (!is_snapshot_name(*name) ||
       (!queries->empty() && std::ranges::none_of(*queries, is_bitmap_query))) {
     answer_meta_context(option, *name, *queries, {});
     return;
@@ -335,9 +331,7 @@ void Negotiation::handle_export_option(Option option, Buffer data) {
     }
     request.name = *name;
   }
-  if (!is_valid_export_name(request.name)) {
-    answer_export_request(request, make_error(ErrorCode::kNotFound, "invalid name"));
-  } else if (context_.handler.is_export_local(request.name)) {
+  if (context_.handler.is_export_local(request.name)) {
     look_up_export(std::move(request));
   } else {
     set_waiting(true);
@@ -352,6 +346,7 @@ void Negotiation::look_up_export(ExportRequest request) {
   set_waiting(true);
   const ExportName name = parse_export_name(request.name);
   state_.identity.set_pinned_volume_id(name.volume_id);
+  state_.identity.set_volume_name(name.volume_name);
   context_.directory.find_volume(
       name.volume_name, state_.identity,
       lifetime_.guard([this, request = std::move(request)](Result<proto::VolumeSpec> volume) {

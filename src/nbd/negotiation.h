@@ -14,6 +14,7 @@ namespace catena::nbd {
 
 // What a client has negotiated so far. May be passed to another thread.
 struct ClientState {
+  TimePoint start_time;  // Of the negotiation, on any thread.
   bool requires_tls = false;
   proto::ClientIdentity identity;
   std::optional<Principal> principal;  // Absent on a connection without TLS, which is trusted.
@@ -59,7 +60,7 @@ class Negotiation final : private StreamHandler {
               ExportRequest request);
 
   [[nodiscard]] const ClientState& get_state() const { return state_; }
-  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  [[nodiscard]] TimePoint get_start_time() const { return state_.start_time; }
   // Returns the empty string for a client that may open every volume.
   [[nodiscard]] std::string get_tenant() const {
     return state_.principal ? state_.principal->credential.tenant() : "";
@@ -99,7 +100,6 @@ class Negotiation final : private StreamHandler {
   Stream stream_;
   ClientState state_;
   std::optional<Principal> offered_principal_;
-  TimePoint start_time_ = context_.loop.get_time();
   bool has_client_flags_ = false;
   bool is_listing_ = false;
   std::optional<OptionHeader> option_header_;  // Its data has not arrived yet.

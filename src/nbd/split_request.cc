@@ -49,7 +49,7 @@ bool Connection::start_request_part() {
   }
   const bool is_write = request.command.get() == Command::kWrite;
   std::optional<Buffer> payload = read_write_payload(is_write ? split.part_length : 0);
-  if (!payload || !check_write_order(request)) {
+  if (!payload || (is_write && !check_write_order(request))) {
     return payload.has_value();
   }
   const std::uint64_t offset = request.offset.get() + split.started_bytes;

@@ -86,7 +86,6 @@ def test_new_client_after_gateway_restart_during_config_outage(cluster, is_pinne
     assert new_vm.try_write("b", STALL_TIMEOUT), new_vm.output
 
 
-@pytest.mark.open_bug
 def test_tls_client_after_gateway_restart_during_config_outage(cluster):
     key_path = cluster.directory / "tls" / "keys.psk"
     key_path.parent.mkdir()

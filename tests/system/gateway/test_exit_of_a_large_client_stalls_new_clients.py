@@ -1,13 +1,4 @@
-"""The exit of a client of many volumes must not stall the gateway's other new clients.
-
-Promises: a gateway thread takes 16,384 connections, untouched volumes keep their latency, a
-killed machine restarts at once.
-
-For each erased record, `ClientLog::apply_entry` searches all saved volumes for a clone of its
-volume, so the end of N clients takes N squared steps. They run on the one thread that writes the
-`clients` file, and each new client's first request waits for that file. After the exit of a process
-with 4,000, 8,000 and 16,000 volumes, the first read of another volume took 0.2, 2 and 34 s.
-"""
+"""The exit of a client of 16,000 volumes does not stall the gateway's new clients."""
 import subprocess
 import sys
 import time
@@ -39,7 +30,6 @@ sys.stdin.read()
 """
 
 
-@pytest.mark.open_bug("exit")
 @pytest.mark.parametrize("exits", [pytest.param(False, id="control"),
                                    pytest.param(True, id="exit")])
 def test_new_client_is_served(start_cluster, exits):

@@ -1,16 +1,4 @@
-"""Promises (docs/nbd.md): if the gateway's disk is full, only new clients wait. An owner is
-released when it exits, any client may read, and a machine restarts elsewhere within 30 s.
-
-A volume is resized under a running VM. Later the disk of its gateway is full, and the VM
-reconnects. 1. The running VM hangs in its handshake until the disk has space. 2. If the operator
-kills it and boots it on a healthy host, even the first read there hangs without limit, and `status`
-blames the healthy gateway.
-
-Cause: ClientTable::resume_session saves the record if the size has changed. While that save is
-pending, ClientSession::is_open is false and ClientSession::advance sends no RELEASE. The gateway
-answers every owner query with ENDING, which counts as an answer, so the head neither expires the
-owner nor ends the ACCESS of another client (OwnerMonitor::take_verdict).
-"""
+"""A full disk of the gateway holds neither the reconnect to a resized volume nor a release."""
 import contextlib
 import subprocess
 
@@ -44,13 +32,11 @@ def owner(cluster, is_resized):
     return machine
 
 
-@pytest.mark.open_bug("resized")
 @with_and_without_resize
 def test_running_vm_reconnects(owner):
     assert owner.try_write("B", WRITE_TIMEOUT), f"no reply within {WRITE_TIMEOUT} s"
 
 
-@pytest.mark.open_bug("resized")
 @with_and_without_resize
 def test_killed_vm_restarts_on_another_host(cluster, owner):
     owner.try_write("A", 5)

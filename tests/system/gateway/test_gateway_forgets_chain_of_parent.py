@@ -1,16 +1,5 @@
-"""A clone's running machine hangs after a gateway restart in an outage of the config service.
-
-Promise: a gateway that restarts without the config service serves the volumes that had a client.
-
-What goes wrong: a client of the clone ends, then a client of the parent ends, as after an export,
-and the clone's machine starts within a minute. From then on the file `clients` lacks the parent's
-chain for as long as that machine runs. After a restart without the config service, each read of an
-inherited block waits until the config service returns, although all storage servers are healthy.
-
-Cause: ClientLog::apply_entry (src/gateway_process/client_log.cc) erases a volume with its last
-client unless a saved clone names it, and a compaction drops it too. VolumeClient::add_reference
-(src/gateway/volume_client.cc) saves the chain only for the first reference, which the ParentReader
-of the earlier client still holds.
+"""The file `clients` keeps the chain of a clone's parent, also after a client of the parent has
+ended.
 """
 import time
 
@@ -29,7 +18,6 @@ def read_and_quit(cluster, volume):
     time.sleep(SAVE_SECONDS)
 
 
-@pytest.mark.open_bug("parent_read")
 @pytest.mark.parametrize("is_parent_read", [True, False], ids=["parent_read", "control"])
 def test_clone_is_served_after_gateway_restart_in_config_outage(cluster, is_parent_read):
     create_parent(cluster)

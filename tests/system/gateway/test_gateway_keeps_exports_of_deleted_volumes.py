@@ -1,14 +1,4 @@
-"""Promise (docs/nvme.md, Ownership; the brief's "no leaked space remains"): an export is a client
-only until its deletion, and it cannot outlast its volume.
-
-A gateway keeps the client of an export for ever if it learns of the volume's deletion first. That
-follows each `volume delete --force` of an exported volume, and each `nvme delete` and `volume
-delete` while the gateway is down. The record stays in the file `clients` through restarts, with its
-volume, its subscription and a timer that runs four times a second. No command removes it.
-
-Cause: ClientTable::check_process (src/gateway/client_table.cc) ends an export's session only if the
-volume's spec lists it as deleted. VolumeClient::handle_deletion keeps the last spec, which has it.
-"""
+"""The client of an NVMe export ends with its volume."""
 import time
 
 import pytest
@@ -30,7 +20,6 @@ def restart_gateway(cluster):
     time.sleep(CLEANUP_SECONDS)
 
 
-@pytest.mark.open_bug("volume_deleted")
 @pytest.mark.parametrize("deletes_export", [False, True], ids=["volume_deleted", "control"])
 def test_gateway_forgets_the_export_of_a_deleted_volume(cluster, deletes_export):
     for name in ["exported", "other"]:

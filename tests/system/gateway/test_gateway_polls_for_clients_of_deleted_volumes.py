@@ -1,14 +1,4 @@
-"""An idle gateway must not spend memory and processor time on each volume that it has ever served.
-
-Promises: every queue and retry rate is bounded, the gateway's memory is bounded by its requests
-and connections.
-
-A process that closes its socket without NBD_CMD_DISC, as `nbd_close` of libnbd does, leaves a
-session for as long as it runs, also once the volume is deleted. `ClientTable::watch_process` gives
-each such session its own timer, which reads /proc/PID/stat four times a second on the thread that
-serves guests. A daemon that opens each new volume once therefore costs the gateway 9 KiB and 0.1 ms
-a second for every volume, without a limit: 25,000 deleted volumes kept 2.3 cores busy.
-"""
+"""An idle gateway looks for a process once, however many volumes it has used."""
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -27,7 +17,6 @@ def count_read_calls(pid):
     return int(re.search(r"syscr: (\d+)", Path(f"/proc/{pid}/io").read_text())[1])
 
 
-@pytest.mark.open_bug("closed_socket")
 @pytest.mark.parametrize("sends_disconnect", [pytest.param(True, id="control"),
                                               pytest.param(False, id="closed_socket")])
 def test_idle_gateway_does_no_work_for_deleted_volumes(start_cluster, sends_disconnect):

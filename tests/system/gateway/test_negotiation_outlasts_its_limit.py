@@ -1,11 +1,4 @@
-"""Promise (docs/nbd.md, Limits): a negotiation is closed after 30 s.
-
-A client that asks NBD_OPT_INFO about volumes of different gateway threads, as `nbdinfo --list`
-does, negotiates without limit.
-
-Cause: each transfer to another thread creates a new Negotiation, whose start_limits starts the 30 s
-again, and which is the newest again for Server::limit_negotiations.
-"""
+"""A negotiation is closed after 30 s, also if it moves among the gateway's threads."""
 import contextlib
 import itertools
 import time
@@ -18,7 +11,6 @@ OPTION_INFO = 6
 NEGOTIATION_TIMEOUT = 30
 
 
-@pytest.mark.open_bug("several_threads")
 @pytest.mark.parametrize("volume_count", [8, 1], ids=["several_threads", "control"])
 def test_negotiation_is_closed(start_cluster, volume_count):
     cluster = start_cluster(settings=["gateway.thread_count=4"])

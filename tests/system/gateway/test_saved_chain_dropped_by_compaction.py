@@ -1,14 +1,4 @@
-"""Promise (docs/nbd.md, Errors): after a restart without the config service, a gateway serves the
-volumes that had a client from the chains that it has saved.
-
-The first client of a restarted gateway has no saved chain. If the gateway restarts again while the
-config service is down, that VM's I/O hangs until the config service returns.
-
-Cause: the chain is saved when the connection attaches (VolumeClient::add_attachment), and the
-client's record only after the reply to OPEN. The first change of the file `clients` after a start
-replaces the file (ClientFile::write_entries), and ClientLog::encode omits every chain that has no
-record yet. The record is then appended, and the chain is not saved again until it changes.
-"""
+"""The first client of a restarted gateway has a saved chain for a restart in a config outage."""
 import pytest
 
 from harness import CONFIG_NODES, require_condition
@@ -17,7 +7,6 @@ from ownership_support import create_volume, start_writer, wait_until_serving
 RESUME_TIMEOUT = 40
 
 
-@pytest.mark.open_bug("first_client")
 @pytest.mark.parametrize("has_earlier_restart", [True, False], ids=["first_client", "control"])
 def test_vm_continues_after_a_gateway_restart_in_a_config_outage(cluster, has_earlier_restart):
     create_volume(cluster)

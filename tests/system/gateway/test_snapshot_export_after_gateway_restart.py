@@ -1,14 +1,4 @@
-"""Promise (docs/nbd.md, Errors; docs/nvme.md): a gateway that restarts without the config service
-serves the volumes that had a client, and an NVMe device survives gateway restarts and faults.
-
-The host of a snapshot's export, such as that of a backup, cannot reconnect to a gateway that has
-restarted in a config outage. Each Connect is refused as busy, so its reads wait for the whole
-outage, although the chain is healthy. The export of a volume reconnects at once.
-
-Cause: a SnapshotAttachment has no ClientRecord, and Gateway::restore_sessions
-(src/gateway/gateway.cc) restores only the volumes that have one. So the lookup of the NQN's volume
-needs the config service.
-"""
+"""The export of a snapshot reconnects to a gateway that has restarted in a config outage."""
 import contextlib
 
 import pytest
@@ -19,7 +9,6 @@ from raw_nvme import Controller, NvmeError
 RECONNECT_TIMEOUT = 25
 
 
-@pytest.mark.open_bug("snapshot")
 @pytest.mark.parametrize("source", ["v@s", "v"], ids=["snapshot", "control_volume"])
 def test_export_reconnects_without_the_config_service(cluster, source):
     cluster.run("volume", "create", "v", "--size", "16M")

@@ -1,15 +1,4 @@
-"""Promise (docs/nbd.md, Lost connections): a write that a client abandons or resends never follows
-a later one of its other connections.
-
-A client has two connections. The first is throttled, and has a write of block 0 in its socket. The
-client abandons that connection, and writes new data to block 0 on the second, which has written
-before. The new write is acknowledged, and block 0 then holds the abandoned data.
-
-Cause: only a connection's first write waits for the backlog of its siblings
-(Connection::check_predecessors). A later write starts at once, and only its reply waits
-(Connection::release_write_replies), so the abandoned write runs between the write and its reply.
-That order is harmless only if the two writes have the same data.
-"""
+"""A write that waits in an abandoned connection precedes a later one of another connection."""
 import socket
 import struct
 import time
@@ -40,7 +29,6 @@ def open_connection(cluster):
     return handle
 
 
-@pytest.mark.open_bug("open_connection-disconnect", "open_connection-left_open")
 @pytest.mark.parametrize("ending", ["disconnect", "left_open"])
 @pytest.mark.parametrize("is_already_open", [True, False], ids=["open_connection", "control"])
 def test_acknowledged_write_outlasts_an_abandoned_one(cluster, is_already_open, ending):

@@ -1,13 +1,4 @@
-"""Promise (docs/nbd.md, Ownership): the owner on a silent gateway is released once another client's
-write has been held for 30 s. A second start pauses, and the first machine continues.
-
-The owner's gateway is silent for the last 27 s of a second start's hold, which ends with EPERM. The
-gateway then works, and the owner reads. Later the second start is resumed while that gateway is
-silent for a moment. It takes the volume after 3 s, and the first machine gets EPERM for good.
-
-Cause: ClientSession::end_hold keeps owner_silence_ms_, so the next ACQUIRE carries the silence of
-the earlier hold, and OwnerMonitor::inherit_silence accepts it however old it is.
-"""
+"""The silence of an owner's gateway during one hold does not count toward a later one."""
 import time
 
 import pytest
@@ -19,7 +10,6 @@ SILENCE_START_SECONDS = 33
 SHORT_PAUSE_SECONDS = 8
 
 
-@pytest.mark.open_bug("earlier_silence")
 @pytest.mark.parametrize("has_earlier_silence", [True, False], ids=["earlier_silence", "control"])
 def test_short_pause_of_its_gateway_does_not_release_the_owner(cluster, has_earlier_silence):
     create_volume(cluster)

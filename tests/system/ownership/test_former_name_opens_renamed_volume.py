@@ -1,19 +1,5 @@
-"""Promises (docs/tenants.md, renaming): once the former name is free, no gateway opens the renamed
-volume for a client of the next one. (docs/nbd.md): a client lasts through gateway restarts, and a
-fault never fails or ends its I/O.
-
-1. A long-running process has used volume v and closed its socket without NBD_CMD_DISC, as
-   nbd_close of libnbd does. `volume rename v old` succeeds, because v has no client, and a new v is
-   created. The process opens v, and silently reads and overwrites the volume `old`.
-2. After `volume rename v w`, a gateway that has cached the volume still opens `v:ID`, so a VM with
-   its saved arguments starts and writes. After the next gateway restart it can never reconnect: its
-   I/O hangs without limit, and it stays the owner.
-
-Cause: Gateway::volume_ids_ keeps the former name of a cached volume, and find_bound_client matches
-it without comparing the volume's current name, which also overrides the config service's answer in
-look_up_volume. A RELEASED session binds its process although it does not prevent the renaming.
-ClientTable::add_session records the current name instead of the one that the client has used, so a
-restarted gateway no longer knows the former one.
+"""The former name of a volume opens it neither for a new machine nor for a process that has used
+it.
 """
 import nbd
 import pytest
@@ -30,7 +16,6 @@ def open_volume(cluster):
     return handle
 
 
-@pytest.mark.open_bug("closed_socket")
 @pytest.mark.parametrize("sends_disconnect", [False, True], ids=["closed_socket", "control"])
 def test_reused_name_does_not_open_the_renamed_volume(cluster, sends_disconnect):
     create_volume(cluster)
@@ -54,7 +39,6 @@ def test_reused_name_does_not_open_the_renamed_volume(cluster, sends_disconnect)
     assert cluster.start_vm("old").read_character() == "O", "the write to v has overwritten old"
 
 
-@pytest.mark.open_bug("former_name")
 @pytest.mark.parametrize("uses_saved_arguments", [True, False], ids=["former_name", "control"])
 def test_vm_that_has_started_survives_a_gateway_restart(cluster, uses_saved_arguments):
     create_volume(cluster)

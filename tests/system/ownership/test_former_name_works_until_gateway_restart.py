@@ -1,25 +1,11 @@
-"""A machine that starts with a renamed volume's former name runs, and hangs at a gateway restart.
-
-Promises (docs/nbd.md, Lost connections and Errors): a client keeps its volume through reconnects
-and gateway restarts, and a fault never fails its requests. A renamed volume needs its new name
-(docs/tenants.md), so the former one must either be refused or keep working.
-
-What goes wrong: after `volume rename old new`, a machine is started with its saved arguments
-(`old:ID`). The gateway accepts it, and it runs normally for any time. At the next restart of the
-gateway, as in an upgrade, its reconnects are refused and its I/O hangs, while `catena status` is
-OK. The volume cannot be renamed back either, because it has a client.
-
-Cause: `Gateway::find_bound_client` (src/gateway/gateway.cc) accepts a pinned name from the stale
-entry of `volume_ids_`. `ClientTable::add_session` (src/gateway/client_table.cc) records the
-volume's current name, not the one that the client has used, so `restore_sessions` indexes the
-session only under the new name, and possibly on another thread.
+"""A machine that starts with a renamed volume's former name is refused, or survives a gateway
+restart.
 """
 import pytest
 
 RECONNECT_TIMEOUT = 20
 
 
-@pytest.mark.open_bug("former_name")
 @pytest.mark.parametrize("uses_former_name", [True, False], ids=["former_name", "control"])
 def test_accepted_machine_survives_a_gateway_restart(start_cluster, uses_former_name):
     cluster = start_cluster(3)

@@ -1,13 +1,5 @@
-"""Promise (docs/nbd.md, Ownership): a killed machine restarts at once, and an owner is released
-when it exits.
-
-A VM on `gateway.nbd_address` is killed while its writes wait for the volume's bandwidth limit. Its
-successor, which starts after the process has exited, gets EPERM for every write: the dead VM's
-waiting writes run after the successor's first read, and outdate it.
-
-Cause: the gateway has stopped reading the socket, so the FIN waits behind unread requests and
-POLLRDHUP is not set. ClientTable::check_owner looks only at the socket while there is one, and
-answers ALIVE for a process that no longer exists, so the successor's ACCESS does not wait.
+"""The queued writes of a killed TCP client, whose FIN waits behind them, do not outdate its
+successor.
 """
 import time
 
@@ -17,7 +9,6 @@ from harness import require_condition
 from ownership_support import create_volume, get_arguments, start_writer
 
 
-@pytest.mark.open_bug("tcp-gateway-1", "tcp-gateway-2")
 @pytest.mark.parametrize("gateway", ["gateway-1", "gateway-2"])
 @pytest.mark.parametrize("listener", ["tcp", "unix"], ids=["tcp", "control"])
 def test_successor_of_a_killed_vm_writes(cluster, listener, gateway):

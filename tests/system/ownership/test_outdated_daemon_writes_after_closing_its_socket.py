@@ -1,17 +1,6 @@
-"""Promise (docs/nbd.md, Lost connections; docs/guarantees.md): a client is a process with its
-forks. If it closes its socket without NBD_CMD_DISC it stays the same client, so it is outdated if
-another client writes before it returns.
+"""A daemon that has inherited its socket stays outdated on any later connection.
 
-A program connects, forks a daemon and exits, as `nbd-client -persist` does. The daemon drops the
-connection, as the kernel's NBD driver does after a request timeout, and another client writes. The
-daemon reconnects, counts as a new client, and overwrites its successor's data from its stale cache.
-
-Cause: ClientTable::check_process passes the record of an exited process to its fork only if
-`is_interrupted`, that is, if the gateway has ended the connection. After DisconnectReason::
-kSocketClosed it ends the client, although the fork that held the socket still runs.
-
-For the same reason, a second connection of such a daemon is another client, so it writes although
-the daemon is outdated.
+The program connects, forks and exits, as `nbd-client -persist` does.
 """
 import subprocess
 import sys
@@ -51,7 +40,6 @@ def run_step(process):
     return process.stdout.readline().strip()
 
 
-@pytest.mark.open_bug("daemon-reconnect", "daemon-second_connection")
 @pytest.mark.parametrize("keeps_socket", [False, True], ids=["reconnect", "second_connection"])
 @pytest.mark.parametrize("is_daemon", [True, False], ids=["daemon", "control"])
 def test_client_stays_outdated(cluster, is_daemon, keeps_socket):

@@ -1,14 +1,4 @@
-"""A gateway's `clients` file from earlier in the same boot lets an outdated machine write.
-
-Promise: a client that may have read what another has overwritten gets EPERM.
-
-What goes wrong: the file is restored from a copy that predates a machine, while the volume has
-moved to a second machine. The first one reconnects, counts as new, and overwrites its successor's
-block. With the current file, or with none, it is refused.
-
-Cause: the gateway (src/gateway_process/client_log.cc) takes any intact file of the current boot
-for complete, and has no counter outside the file to compare it with.
-"""
+"""An outdated machine cannot write after the file `clients` is restored from an earlier copy."""
 import pytest
 
 from disk_support import copy_file
@@ -16,7 +6,6 @@ from harness import HELD_REQUEST_TIMEOUT
 from volume_support import read_first_character
 
 
-@pytest.mark.open_bug("restored")
 @pytest.mark.parametrize("file_state", ["restored", "control_current", "control_absent"])
 def test_outdated_machine_cannot_write(cluster, file_state):
     cluster.run_command("volume", "create", "v", "--size", "1M")

@@ -1,12 +1,5 @@
-"""Promise (docs/nbd.md, Overriding it): after `volume handover`, the next write of the gateway's
-newest client takes the volume.
-
-A large write first waits for memory that a read of another connection holds, is then held, and gets
-EPERM. After a successful handover, the next write gets EPERM again. Only the one after it succeeds.
-
-Cause: VolumeAttachment::prepare_acquisition stores its result for the write that waits. That write
-has meanwhile got memory from the share pool and started, so acquisition_status_ fails the next one,
-however much later it comes.
+"""The first write after a handover does not get the refusal of an earlier write that waited for
+memory.
 """
 import contextlib
 import time
@@ -34,7 +27,6 @@ def poll_handles(handles, seconds):
                 handle.poll(5)
 
 
-@pytest.mark.open_bug("large_read")
 @pytest.mark.parametrize("read_size", [3072 * KIB, 4 * KIB], ids=["large_read", "control"])
 def test_first_write_after_a_handover_succeeds(cluster, read_size):
     cluster.run_command("volume", "create", "v", "--size", "32M")

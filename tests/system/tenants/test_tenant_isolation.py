@@ -62,7 +62,6 @@ def test_client_waits_until_a_started_gateway_has_the_credentials(cluster):
     assert machine.try_write("a"), machine.output
 
 
-@pytest.mark.open_bug
 def test_tls_vm_continues_after_a_gateway_restart_in_a_config_outage(cluster):
     machine = start_tls_vm(cluster, "v")
     cluster.kill(*CONFIG_NODES)

@@ -1,0 +1,21 @@
+# An abandoned write followed a later one of an open connection
+
+**Found by** an independent tester of the gateway (a model), on real processes.
+
+**How it showed.** A write waited in the socket of a throttled connection. The client abandoned it and wrote the same block on a
+connection that had written before. The acknowledged data was then replaced.
+
+**Cause.** Only the reply of such a write waited for the other connections, which suffices only if both have the same data.
+
+**Fix.** The bytes of each backlogged connection get the number of the measurement that first saw them, and a write starts after
+the lower numbers of its siblings. The numbers are a total order, so two connections cannot wait for each other, which [an earlier
+fix](resent-write.md) had feared.
+
+**Options.** Repeating the later write would apply it twice. Closing the overtaken connection would fail jobs that write the same
+offsets on purpose.
+
+**Cost.** While one connection of a client is backlogged with writes, the others' writes, and the requests behind them, wait for
+it. Writes that reach two paused connections within 10 ms have no order. A first write that waits for a proxy's 16 MiB is not
+waited for.
+
+**Tests.** `test_abandoned_write_follows_write_of_open_connection.py`.

@@ -1,0 +1,17 @@
+# The requests of an exited client outdated its successor
+
+**Found by** two independent testers (models), on real processes.
+
+**How it showed.** A machine on the TCP listener was killed with throttled writes, or a program exited with reads, a write and a
+disconnect in its socket. The next start read first, and then got EPERM for good.
+
+**Cause.** A FIN waits behind unread requests, so the gateway reported the owner alive. A new connection waited only for one that
+had written, and the end of its negotiation resumed it regardless.
+
+**Fix.** A backlogged connection also asks the kernel whether any process still has the peer's socket. A new connection waits for
+every disconnecting one that has unread requests, and reads nothing before its start.
+
+**Cost.** A new client waits for the throttled reads of one that has disconnected. A successor on another gateway still cannot
+know of a first write that has not been read.
+
+**Tests.** `test_killed_tcp_client_outdates_its_successor.py`, `test_new_client_overtakes_disconnect.py`.

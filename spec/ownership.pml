@@ -348,7 +348,7 @@ end:
        table.client_count++;
        SELF.number = table.client_count;
        SELF.source = table.holder;
-       SELF.has_met_owner = table.owner != 0;
+       SELF.has_met_owner = table.owner != 0 && table.owner == table.last_writer;
        observe_index()
      }
   :: d_step { /* The client is unidentified, and may have read anything. */

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <tuple>
 #include <vector>
 
 #include "base/probe.h"
@@ -59,7 +60,7 @@ TimePoint HoldDown::get_replacement_time(const Server& server) const {
                   std::min(correlated_time, *last_correlated_time_ + settings.replace_delay));
 }
 
-void HoldDown::update() {
+void HoldDown::update_correlation() {
   const bool was_correlated = std::exchange(is_correlated_, detect_correlation());
   if (is_correlated_) {
     last_correlated_time_ = zone_.now;
@@ -69,6 +70,37 @@ void HoldDown::update() {
     }
     allowance_bytes_ = (zone_.get_total_headroom() + consumed_bytes_) / 2;
   }
+}
+
+// A server stays overdue when its fault becomes correlated, but not when the operator asks to wait.
+void HoldDown::apply_raised_delays() {
+  std::vector<std::tuple<Server*, bool, bool>> previous_flags;
+  for (Server& server : zone_.get_servers()) {
+    if (server.is_overdue || server.is_overdue_while_held_down) {
+      previous_flags.emplace_back(&server, std::exchange(server.is_overdue, false),
+                                  server.is_overdue_while_held_down);
+    }
+  }
+  update_correlation();
+  for (const auto& [server, was_overdue, was_overdue_while_held_down] : previous_flags) {
+    const bool has_expired = zone_.now >= get_replacement_time(*server);
+    server->is_overdue = was_overdue && has_expired;
+    server->is_overdue_while_held_down = was_overdue_while_held_down && has_expired;
+    if (!has_expired) {
+      zone_.refresh_volumes_of(*server);
+    }
+  }
+}
+
+void HoldDown::update() {
+  const RecoverySettings& settings = zone_.settings;
+  if (settings.replace_delay > replace_delay_ ||
+      settings.correlated_replace_delay > correlated_replace_delay_) {
+    apply_raised_delays();
+  }
+  replace_delay_ = settings.replace_delay;
+  correlated_replace_delay_ = settings.correlated_replace_delay;
+  update_correlation();
   std::size_t refresh_count = 0;
   for (Server& server : zone_.get_servers()) {
     if (refresh_count >= kMaxRefreshCount) {

@@ -31,8 +31,12 @@ class HoldDown {
 
  private:
   [[nodiscard]] bool detect_correlation() const;
+  void update_correlation();
+  void apply_raised_delays();
 
   Zone& zone_;
+  Duration replace_delay_{};  // This and the next are the settings at the last update.
+  Duration correlated_replace_delay_{};
   bool is_correlated_ = false;
   std::optional<TimePoint> last_correlated_time_;
   std::uint64_t allowance_bytes_ = 0;

@@ -1,13 +1,4 @@
-"""`recovery set` changes delays at run time, and `status` says when new copies start.
-
-The runbook (CatenaCorrelatedFault) says to raise the delay if a repair takes longer. If the delay
-has just expired, the command succeeds and `status` prints "new copies start in 59m", but the server
-stays overdue, and its volumes are copied at once.
-
-Cause: `is_overdue` is latched in src/recovery/hold_down.cc:79 and is not evaluated again when the
-setting changes, whereas src/config/status/server_problems.cc:78 reports `get_replacement_time`,
-which uses the new delay.
-"""
+"""A raised `replace_delay` also postpones the copies of a server whose delay had expired."""
 import time
 
 import pytest
@@ -18,7 +9,6 @@ from metadata_support import fill_volume, get_status, require_status
 OBSERVATION_SECONDS = 10
 
 
-@pytest.mark.open_bug("expired")
 @pytest.mark.parametrize("has_expired", [False, True], ids=["control_before_expiry", "expired"])
 def test_no_copy_starts_before_the_reported_time(start_cluster, has_expired):
     delay = "2s" if has_expired else "1m"

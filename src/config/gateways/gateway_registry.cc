@@ -53,8 +53,11 @@ std::optional<TimePoint> GatewayRegistry::find_outage(NodeId gateway) const {
   const TimePoint contact_time =
       std::max(catalog_.start_time,
                entry == guests_.gateways.end() ? kDistantPast : entry->second.contact_time);
-  return catalog_.get_time() - contact_time >= kGatewayTimeout ? std::optional(contact_time)
-                                                               : std::nullopt;
+  if (catalog_.get_time() - contact_time < kGatewayTimeout ||
+      !catalog_.committed.get_gateways().contains(gateway)) {
+    return std::nullopt;
+  }
+  return contact_time;
 }
 
 void GatewayRegistry::handle_tick() {

@@ -20,7 +20,8 @@ class GatewayRegistry {
   // Forgets a gateway that was retired, so that status no longer reports it.
   Status remove_gateway(NodeId gateway);
 
-  // Returns since when the leader has not heard `gateway`, if that is long enough to report.
+  // Returns since when the leader has not heard `gateway`, if that is long enough to report and
+  // the gateway is not removed.
   [[nodiscard]] std::optional<TimePoint> find_outage(NodeId gateway) const;
   [[nodiscard]] const GuestMonitor& get_guests() const { return guests_; }
 

@@ -1,12 +1,4 @@
-"""`gateway_unreachable` ends with `gateway remove`. All commands give one verdict.
-
-A host of virtual machines is lost, and the operator removes its gateway. `status` is OK and
-`volume explain` says "healthy", but `volume list --unhealthy` and `volume show` still report
-`gateway_unreachable` for each volume that had a client there. The operator has nothing to start.
-
-Cause: `find_io_problem` (src/config/status/guest_problems.cc:435) asks the registry about the
-owner's gateway, without checking that the gateway still has a record as `add_gateway_problem` does.
-"""
+"""`gateway remove` ends `gateway_unreachable` for the volumes that had a client there."""
 import time
 
 import pytest
@@ -17,7 +9,6 @@ from metadata_support import has_problem, require_status
 REPORT_TIMEOUT = 15
 
 
-@pytest.mark.open_bug("removed_gateway")
 @pytest.mark.parametrize("gateway", ["gateway-1", "gateway-2"],
                          ids=["control_other_gateway", "removed_gateway"])
 def test_no_volume_is_unhealthy_after_the_removal(cluster, gateway):

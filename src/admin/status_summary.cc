@@ -124,7 +124,8 @@ std::string describe_budget(const ClusterStatus::Recovery& recovery) {
   if (budget.empty() || budget == "zone") {
     return fmt::format("the zone's budget of {}/s", format_size(recovery.zone_bandwidth()));
   }
-  return fmt::format("the budget of {}, {}/s (recovery.{}_bandwidth)", budget,
+  return fmt::format("the zone's budget of {}/s, of which {} may use {}/s (recovery.{}_bandwidth)",
+                     format_size(recovery.zone_bandwidth()), budget,
                      format_size(recovery.binding_bandwidth()),
                      budget.contains(' ') ? budget.substr(0, budget.find(' ')) : "server");
 }

@@ -38,10 +38,12 @@ function setText(id, text, className) {
   }
 }
 
-// Leaves unchanged content alone, so that the operator can select a command and copy it.
+// Leaves unchanged or selected content alone, so that the operator can copy a command.
 function replaceIfChanged(element, source, createChildren) {
   const text = JSON.stringify(source);
-  if (element.dataset.source !== text) {
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && element.contains(selection.anchorNode);
+  if (element.dataset.source !== text && !isSelected) {
     element.dataset.source = text;
     element.replaceChildren(...createChildren());
   }

@@ -40,6 +40,7 @@ async function pollStatus() {
     sessionStorage.setItem("token", token);
     getElement("login").hidden = getElement("connection").hidden = true;
     document.querySelector("main").hidden = false;
+    latestStatus = status;
     renderStatus(status);
     lastUpdateTime = new Date();
     updateTop().catch(ignoreError);

@@ -37,8 +37,9 @@ function renderCharts({ history, time, guests, summary, recovery }) {
   setText("copy-rate", recovery.paused ? "Paused" : formatRate(history.at(-1)?.copy_bandwidth ?? 0),
           recovery.paused ? "figure warning" : "figure");
   const isZoneBinding = ["", "zone"].includes(recovery.binding_budget);
-  setText("copy-detail", `Budget of ${isZoneBinding ? "the zone" : recovery.binding_budget}: ` +
-          `${formatRate(isZoneBinding ? recovery.zone_bandwidth : recovery.binding_bandwidth)}; ` +
+  const share = isZoneBinding ? "" :
+    `, of which ${recovery.binding_budget} may use ${formatRate(recovery.binding_bandwidth)}`;
+  setText("copy-detail", `Budget of the zone: ${formatRate(recovery.zone_bandwidth)}${share}; ` +
           formatCount(recovery.active_grants, "transfer"));
 }
 

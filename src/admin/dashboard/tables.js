@@ -5,6 +5,7 @@ const TOP_ROW_COUNT = 10;
 const VOLUME_ROW_COUNT = 15;
 
 let volumeQueryCount = 0;  // Only the latest query is drawn.
+let latestStatus = null;
 
 async function updateTop() {
   const group = getElement("top-group").value;
@@ -21,18 +22,32 @@ async function updateTop() {
       `${io.throttled_seconds_per_second.toFixed(2)} s/s`])));
 }
 
-// Returns one more volume than the list shows, if that many match.
-async function findVolumes() {
-  const volumes = [];
+// Returns the names of the volumes that the status gives as examples of its problems, worst first.
+function listProblemVolumes(search) {
+  return ["critical", "warning"].flatMap((level) => latestStatus.problems
+    .filter(({ severity }) => severity === level).flatMap(({ volumes }) => volumes))
+    .filter((name) => name.toLowerCase().includes(search.toLowerCase()));
+}
+
+// Returns more names than the list shows, if that many match.
+async function findVolumes(search, isUnhealthyOnly) {
+  const names = new Set(isUnhealthyOnly ? listProblemVolumes(search) : []);
   let afterName = "";
   do {
     const page = await fetchFromLeader(`/v1/volumes?${new URLSearchParams({
-      search: getElement("search").value.trim(), unhealthy_only: getElement("unhealthy").checked,
+      search, unhealthy_only: isUnhealthyOnly,
       limit: VOLUME_ROW_COUNT + 1, after_name: afterName }).toString().replaceAll("+", "%20")}`);
-    volumes.push(...page.volumes);
+    page.volumes.forEach(({ name }) => names.add(name));
     afterName = page.next_after_name;
-  } while (afterName && volumes.length <= VOLUME_ROW_COUNT);
-  return volumes;
+  } while (afterName && names.size <= VOLUME_ROW_COUNT);
+  return [...names];
+}
+
+function describeVolumeList(nameCount, isUnhealthyOnly) {
+  const { unavailable, degraded } = latestStatus.volumes;
+  return [nameCount > VOLUME_ROW_COUNT && `The first ${VOLUME_ROW_COUNT} that match`,
+          isUnhealthyOnly && `${formatNumber(unavailable)} unavailable and ${formatNumber(degraded)} degraded in the zone`]
+    .filter(Boolean).join("; ");
 }
 
 function describeSnapshots({ snapshot_count, snapshot_bytes, parent, flattening }) {
@@ -61,15 +76,16 @@ function createVolumeRow(explanation) {
 
 async function updateVolumes() {
   const queryNumber = ++volumeQueryCount;
-  const volumes = await findVolumes();
+  const isUnhealthyOnly = getElement("unhealthy").checked;
+  const names = await findVolumes(getElement("search").value.trim(), isUnhealthyOnly);
   // A volume that was just deleted has no explanation.
-  const results = await Promise.allSettled(volumes.slice(0, VOLUME_ROW_COUNT).map(
-    ({ name }) => fetchFromLeader(`/v1/volumes/${encodeURIComponent(name)}/explanation`)));
+  const results = await Promise.allSettled(names.slice(0, VOLUME_ROW_COUNT).map(
+    (name) => fetchFromLeader(`/v1/volumes/${encodeURIComponent(name)}/explanation`)));
   if (queryNumber !== volumeQueryCount) {
     return;
   }
   const explanations = results.filter(({ value }) => value).map(({ value }) => ({ ...value, io: null }));
-  setText("volume-note", volumes.length > VOLUME_ROW_COUNT ? `The first ${VOLUME_ROW_COUNT} that match` : "");
+  setText("volume-note", describeVolumeList(names.length, isUnhealthyOnly));
   replaceIfChanged(getElement("volume-rows"), explanations,
                    () => explanations.length === 0 ? [createRow(["No volume matches"])] : explanations.map(createVolumeRow));
 }

@@ -94,6 +94,36 @@ def test_dashboard_lists_a_volume_whose_io_fails_as_not_healthy(cluster, work_di
         cluster.resume("gateway-1")
 
 
+def test_dashboard_shows_the_unavailable_volume_first_with_a_selectable_cause(make_cluster):
+    cluster = make_cluster(servers=6)
+    cluster.create_volume("a", "1M", "--count", 40)
+    cluster.create_volume("z", "1M")
+    servers = set(cluster.get_chain("z"))
+    servers.add(min(set(cluster.get_node_ids("storage")) - servers))
+    for volume in cluster.run_json("volume", "list"):
+        if volume["name"] != "z" and {member["server"] for member in volume["chain"]} <= servers:
+            cluster.run("volume", "delete", volume["name"])
+    cluster.kill(*servers)
+    api = AdminApi(cluster)
+    with open_dashboard(api.get_address(), api.token) as browser:
+        browser.set_window_size(1280, 1000)
+        wait_for_text(browser, "#volume-note", "The first 15")
+        browser.find_element("id", "unhealthy").click()
+        wait_for_text(browser, "#volume-note", "The first 15 that match; 1 unavailable and")
+        wait_until(lambda: get_text(browser, "#volume-rows tr:first-child td:first-child") == "z",
+                   "the unavailable volume is first")
+        assert browser.execute_script(
+            "const section = document.querySelector('#volume-rows').closest('section');"
+            "return section.scrollWidth <= section.clientWidth")
+
+        selected_text = browser.execute_script(
+            "getSelection().selectAllChildren(document.querySelector('.explanation'));"
+            "return getSelection().toString()")
+        cluster.start(*servers)
+        wait_for_text(browser, "#volume-note", "0 unavailable")
+        assert browser.execute_script("return getSelection().toString()") == selected_text != ""
+
+
 def test_dashboard_shows_guests_and_explains_each_volume(cluster):
     cluster.create_volume("limited", "1G", "--iops-limit", 50)
     cluster.create_volume("idle", "1M", "--count", 20)
@@ -145,7 +175,7 @@ def test_dashboard_follows_a_server_failure_and_its_copy(cluster):
         wait_until(lambda: browser.execute_script(
             "return document.querySelector('#copy-chart path').getBBox().height") > 40,
             "the copy rate fills its chart")
-        wait_for_text(browser, "#copy-detail", "Budget of storage-")
+        wait_for_text(browser, "#copy-detail", "of which storage-")
         assert browser.get_log("browser") == []
 
 

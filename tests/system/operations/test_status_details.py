@@ -44,7 +44,8 @@ def test_status_names_the_second_copy_the_failed_devices_and_the_binding_budget(
 
     cluster.run("recovery", "set", "recovery.server_bandwidth", "128K")
     cluster.run("recovery", "set", "recovery.single_copy_delay", "1s")
-    wait_until(lambda: re.search(r"the budget of storage-\d, 128 KiB/s \(recovery.server_bandwidth",
+    wait_until(lambda: re.search(r"zone's budget of .*, of which storage-\d may use 128 KiB/s "
+                                 r"\(recovery.server_bandwidth",
                                  cluster.get_status()["summary"]["recovery"]),
                "status names the server's budget")
 

@@ -1,6 +1,6 @@
 # A merged rollback was taken for evidence of a loss
 
-**Found by** two independent testers of the core (models), on real processes. Code review found the case of the unserved epoch.
+**Found by** two independent testers of the core (models), on real processes. A third showed the case of the unserved epoch.
 
 **How it showed.** After eight restarts of a whole chain, one replaced server or one old disk returned. `volume show` printed `Data loss`, and the running guest got `EIO`. No write was lost.
 
@@ -17,4 +17,4 @@ A higher limit than eight was rejected, since a disk can be of any age. A plain 
 the record does not name. A rollback that release 0.3.0 has merged has no ends, and still counts as evidence.
 
 **Tests.** `MergedRollbacksProveOnlyRealLosses`, `OldDiskFromBetweenMergedRollbacksCausesNoLoss`, `EpochThatOnlyAMissedServerHasActivatedCausesNoLoss`,
-`test_false_loss_from_replaced_server.py` and `test_old_disk_after_many_restarts_stops_guests.py`.
+`test_false_loss_from_unused_epoch.py`, `test_false_loss_from_replaced_server.py` and `test_old_disk_after_many_restarts_stops_guests.py`.

@@ -23,4 +23,4 @@ the operator's changes since the first. It now keeps them.
 
 A third gap has [its own entry](update-after-forced-rebuild.md).
 
-**Open.** A volume whose deletion only the missed servers remember is listed again, without a replica. Deleting it when they return was not tried: the operator may have salvaged it meanwhile.
+Names and deletions have [another](names-undone-by-rebuilds.md).

@@ -8,6 +8,7 @@
 #include "sim/cluster/space_oracle.h"
 #include "sim/cluster/workload.h"
 #include "store/check.h"
+#include "wire/rollback.h"
 
 namespace catena::sim {
 namespace {
@@ -115,6 +116,23 @@ Status check_slots(Cluster& cluster) {
   return {};
 }
 
+// Acts as the operator for writes that were in flight at a power loss. The monitors still require
+// that no acknowledged one is lost.
+void release_possible_losses(Cluster& cluster) {
+  std::vector<std::string> requests;
+  for (const auto& [name, id] : cluster.get_metadata().get_volume_names()) {
+    const proto::Volume& volume = cluster.get_metadata().find_volume(id)->volume();
+    if (has_unaccepted_possible_loss(volume)) {
+      requests.push_back(
+          fmt::format("confirm_witness {{ name: '{}' server: '{}' accept_loss: true }}", name,
+                      NodeId{volume.members(0).server()}));
+    }
+  }
+  for (const std::string& request : requests) {
+    std::ignore = execute_admin_request(cluster, parse_admin_request(request));
+  }
+}
+
 Status check_replicas(Cluster& cluster) {
   ReplicaReports replicas = check_disks(cluster);
   for (const auto& [key, replica] : replicas) {
@@ -168,6 +186,7 @@ void wait_until_healthy(Cluster& cluster) {
       status.clear_racks();
       require(false, "healing: the cluster is not healthy: {}", status.ShortDebugString());
     }
+    release_possible_losses(cluster);
     world.run_for(kPollInterval);
   }
 }

@@ -183,6 +183,30 @@ TEST_F(LostSnapshotTest, ConfirmedOldDiskReportsTheSnapshotThatItLacks) {
   EXPECT_THAT(get_data_loss("image"), HasSubstr("lost snapshot 'late'"));
 }
 
+TEST_F(LostSnapshotTest, CloneThatLosesItsFlatteningReadsItsParentAgain) {
+  start_with_clone({.server_count = 8, .rack_count = 8});
+  std::vector<NodeId> servers = list_members("clone");
+  const NodeId survivor = servers.back();
+  servers.pop_back();
+  world_.run_for(kCommitDelay);
+  cluster_->stop_node(survivor, StopMode::kPowerLoss);
+  clones_->flatten_volume("clone");
+  wait_until_released("clone");
+  cluster_->get_monitor().discard_history(get_record("clone").spec().id());
+  for (const NodeId server : servers) {
+    cluster_->stop_node(server, StopMode::kPowerLoss);
+  }
+  remove_servers(servers);
+  cluster_->start_node(survivor);
+  world_.run_for(kCommitDelay);
+
+  execute_until_accepted("salvage_volume { name: 'clone' accept_loss: true force: true }");
+
+  EXPECT_FALSE(get_record("clone").spec().parent().is_released());
+  clones_->verify_views({"clone"});
+  clones_->wait_until_idle();
+}
+
 TEST_F(LostSnapshotTest, RestartOfTheWholeChainReportsNoSnapshot) {
   start_with_clone();
   create_snapshot("late");

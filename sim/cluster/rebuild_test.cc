@@ -303,6 +303,10 @@ class MissedSpecTest : public RebuildTest {
     return cluster_->get_metadata().find_volume(id)->volume().spec();
   }
 
+  static std::string make_renaming(std::string_view name, std::string_view new_name) {
+    return fmt::format("rename_volume {{ name: '{}' new_name: '{}' }}", name, new_name);
+  }
+
   static std::string make_update(bool is_read_only, std::uint64_t limit) {
     return fmt::format(
         "update_volume {{ name: 'v1' read_only: {0} iops_limit: {1} bandwidth_limit: {1} "
@@ -423,15 +427,54 @@ TEST_F(MissedSpecTest, ServerThatWasOnlyBehindRestoresNothingAfterASecondRebuild
   EXPECT_EQ(get_spec(1).iops_limit(), 0);
 }
 
-// Asserts that a known issue still occurs. See journal/bugs/spec-missed-by-rebuild.md.
-TEST_F(MissedSpecTest, KnownIssueVolumeThatOnlyMissedServersKnowAsDeletedIsListedAgain) {
+TEST_F(MissedSpecTest, VolumeThatOnlyMissedServersKnowAsDeletedIsDeletedOnTheirReturn) {
   const std::vector<NodeId> chain = start_with_volume(kSixServers);
   const MetadataBatch backup = save_store();
   workload_->delete_volume(get_guest().get_volume());
   lose_store(backup, chain);
   start_servers();
   world_.run_for(10s);
-  EXPECT_TRUE(has_volume("v1"));
+  EXPECT_FALSE(has_volume("v1"));
+  check_healing();
+}
+
+class ExchangedNamesTest : public MissedSpecTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(ExchangedNamesTest, AreRestoredWhicheverServersReturnFirst) {
+  start_cluster({.server_count = 7, .rack_count = 7});
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 count: 2 }"));
+  std::vector<NodeId> servers = cluster_->list_nodes(Role::kStorage);
+  lose_requests(
+      servers, {make_renaming("v0", "old"), make_renaming("v1", "v0"), make_renaming("old", "v1")});
+  if (GetParam()) {
+    std::ranges::reverse(servers);
+  }
+  for (const NodeId server : servers) {
+    cluster_->start_node(server);
+    world_.run_for(3s);
+  }
+
+  EXPECT_EQ(get_spec(1).name(), "v1");
+  EXPECT_EQ(get_spec(2).name(), "v0");
+  EXPECT_EQ(cluster_->get_metadata().get_volume_names().size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Order, ExchangedNamesTest, ::testing::Bool());
+
+TEST_F(MissedSpecTest, UnknownNameIsNotReportedAsAbsentWhileServersAreMissed) {
+  stop_nodes(start_with_volume(kSixServers));
+  restore_store({});
+  ASSERT_EQ(rebuild_store(true), "");
+  const auto get_error_code = [this](std::string_view name) {
+    return execute_request(fmt::format("show_volume {{ name: '{}' }}", name)).error().code;
+  };
+  EXPECT_EQ(get_error_code("v1"), ErrorCode::kFailedPrecondition);
+  ASSERT_TRUE(execute_request("create_volume { name: 'other' size_bytes: 4096 }"));
+  ASSERT_TRUE(execute_request("delete_volume { name: 'other' force: true }"));
+  EXPECT_EQ(get_error_code("other"), ErrorCode::kNotFound);
+
+  adopt_missed_volume();
+  EXPECT_EQ(get_error_code("unused"), ErrorCode::kNotFound);
 }
 
 TEST_F(MissedSpecTest, CompletedImportOutlastsARepeatedImport) {

@@ -296,15 +296,13 @@ TEST_F(DeleteOrderTest, ReadWaitsForItsReplicaAfterAChangeByTheHead) {
   check_that_a_read_waits();
 }
 
-// Nothing reads a volume before its surplus replica is deleted.
-TEST_F(DeleteOrderTest, KnownIssueDeletesTheOnlyCopyOfABlockWhoseDamageNoMemberHasFound) {
+TEST_F(DeleteOrderTest, WaitsForAnotherVerificationIfItsServerWasDown) {
   make_first_block_unreadable(get_chain());
   cluster_->start_node(former_member_);
   world_.run_for(10s);
-  get_guest().get_volume().checker.set_lost_blocks({{0, 1}});
   get_guest().read(kFirstBlock);
-  workload_->wait_until_idle("read of a lost block");
-  EXPECT_EQ(get_guest().get_last_status(), IoStatus::kDamaged);
+  check_repair();
+  EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
 }
 
 TEST_F(DeleteOrderTest, WaitsUntilANewLeaderHasHeardTheMembers) {

@@ -269,6 +269,55 @@ TEST_F(PreservedReplicaTest, VolumeDeletionRemovesIt) {
       world_.run_until([this] { return cluster_->get_metadata().find_volume(1) == nullptr; }, 60s));
 }
 
+class UncommittedWriteTest : public RollbackTest {
+ protected:
+  // As PreservedReplicaTest, but the power fails before the head has stored its commit index.
+  void SetUp() override {
+    const std::vector<NodeId> chain = start_with_volume();
+    head_ = chain[0];
+    world_.run_for(3s);
+    stop_config_service();
+    const std::array images{cluster_->get_node(chain[1]).image, cluster_->get_node(chain[2]).image};
+    complete_write(kFirstBlock);
+    stop_servers();
+    cluster_->stop_node(kFirstGateway, StopMode::kPowerLoss);
+    cluster_->get_node(chain[1]).image = images[0];
+    cluster_->get_node(chain[2]).image = images[1];
+    cluster_->get_monitor().discard_history(1);
+    start_config_service();
+    start_servers_except(head_);
+    world_.run_for(10s);
+    ASSERT_TRUE(execute_request(fmt::format("skip_servers {{ servers: '{}' }}", head_)));
+    ASSERT_TRUE(world_.run_until([this] { return get_record().rollbacks_size() == 1; }, 1h));
+    cluster_->start_node(head_);
+    world_.run_for(20min);
+  }
+
+  NodeId head_ = NodeId::kNone;
+};
+
+TEST_F(UncommittedWriteTest, ReplicaIsReportedAndPreservedUntilItIsReleased) {
+  EXPECT_FALSE(get_record().has_data_loss());  // It would stop the clients.
+  EXPECT_EQ(NodeId{get_record().possible_loss().server()}, head_);
+  ASSERT_EQ(get_record().retained_size(), 1);
+  EXPECT_EQ(NodeId{get_record().retained(0).server()}, head_);
+
+  ASSERT_TRUE(execute_request(fmt::format(
+      "confirm_witness {{ name: 'v1' server: '{}' accept_loss: true }}", get_chain()[0])));
+  wait_until_healthy(*cluster_);
+  EXPECT_EQ(get_record().retained_size(), 0);
+  EXPECT_FALSE(get_record().has_data_loss());
+}
+
+TEST_F(UncommittedWriteTest, SalvageOfTheReplicaRestoresTheWrite) {
+  const auto response = execute_request(fmt::format(
+      "salvage_volume {{ name: 'v1' server: '{}' accept_loss: true force: true }}", head_));
+  ASSERT_TRUE(response) << response.error().message;
+  cluster_->start_node(kFirstGateway);
+  get_guest().restart();
+  check_healing();
+}
+
 TEST_F(RollbackTest, SalvageWaitsForAHolderWhoseDiskHasFailed) {
   const std::vector<NodeId> chain = start_with_volume();
   cluster_->stop_node(chain[0], StopMode::kCrash);

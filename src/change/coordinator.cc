@@ -93,7 +93,12 @@ bool ChangeCoordinator::reconcile(LogIndex known_commit_index) {
   // Every restarted witness may run on a copy of its disk, and the original may return.
   const bool is_log_proven = last_epoch == 0 || has_running_witness(participants_, last_epoch);
   if (is_rebuilt_ || is_loss_accepted_ || !is_log_proven) {
-    set_rollback(log_->last_index);
+    const auto is_absent = [](const Participant& participant) {
+      return participant.was_member && (!participant.report || participant.is_disk_lost);
+    };
+    set_rollback(log_->last_index)
+        .set_is_unverified(!is_log_proven && !has_writer_answered_ &&
+                           std::ranges::any_of(participants_, is_absent));
   }
   return true;
 }

@@ -72,6 +72,9 @@ class ChangeCoordinator {
   // unsealed ones have expired or are revoked.
   [[nodiscard]] proto::ChainDecision make_decision() const;
 
+  // The owner's gateway has kept running, and the known commit index includes all of its writes.
+  void handle_writer_answer() { has_writer_answered_ = true; }
+
  private:
   [[nodiscard]] Reconciliation choose_log(const Reconciliation& longest_log) const;
   void require_seal_phase() const;
@@ -81,6 +84,7 @@ class ChangeCoordinator {
   Epoch epoch_;
   std::uint64_t size_bytes_ = 0;
   bool is_rebuilt_;
+  bool has_writer_answered_ = false;
   bool is_loss_accepted_ = false;
   std::vector<Participant> participants_;
   std::size_t member_count_ = 0;

@@ -151,6 +151,10 @@ proto::RegistrationReply Leader::handle_registration(NodeId sender,
       send_activation_request(transport_, server);
       return reply;
     }
+    for (const VolumeId id : list_missed_deletions(catalog_, sender, registration)) {
+      count_probe("config.missed_deletion_applied");
+      components_.chains.delete_volume(id);
+    }
     merge_missed_specs(catalog_, registration);
   }
   if (needs_registration(server)) {

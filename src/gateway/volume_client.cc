@@ -24,8 +24,12 @@ constexpr Duration kRecordQueryDelay = 500ms;
 constexpr Duration kFlagQueryInterval = 1s;  // While writes are refused as read-only.
 constexpr std::uint64_t kPromptTransfersPerSecond = 10;
 
+// The bounds of a merged rollback say nothing about a position after its first part.
 bool is_discarded(const CommitPosition& position, const proto::Rollback& rollback) {
-  return position.first < rollback.epoch() && position.second > rollback.last_index();
+  const auto& ends = rollback.merged_ends();
+  const proto::Rollback& bounds =
+      !ends.empty() && position.first >= ends.begin()->epoch() ? *ends.rbegin() : rollback;
+  return position.first < bounds.epoch() && position.second > bounds.last_index();
 }
 
 }  // namespace
@@ -588,6 +592,9 @@ void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::it
 }
 
 void VolumeClient::handle_read_reply(NodeId sender, const ReadReply& reply, Buffer payload) {
+  if (reply.has_commit_index != 0 && reply.epoch == record_.epoch()) {
+    commit_position_ = std::max(commit_position_, {reply.epoch, reply.block_count});
+  }
   read_window_.handle_reply(sender, reply, std::move(payload));
   dispatch_requests();
   if (read_window_.is_interrupted()) {

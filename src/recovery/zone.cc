@@ -197,7 +197,8 @@ void Zone::update_volume(const proto::Volume& record) {
     volume.epoch_time = now;
   }
   volume.rollbacks = record.rollbacks();
-  volume.accepted_loss_epoch = has_unaccepted_loss(record) ? 0 : record.data_loss().epoch();
+  volume.accepted_loss_epoch = get_accepted_loss_epoch(record);
+  volume.accepted_possible_loss_epoch = get_accepted_possible_loss_epoch(record);
   replace_replicas(volume, record);
   for (Replica& replica : volume.replicas) {
     if (!replica.is_member() && replica.role != ReplicaRole::kRetained) {

@@ -177,7 +177,8 @@ struct Volume {
   absl::InlinedVector<Replica, kCopyCount> replicas;  // One per server; members first, in order.
   TimePoint epoch_time;                               // When this leader learned of `epoch`.
   Rollbacks rollbacks;
-  Epoch accepted_loss_epoch = 0;  // The operator has accepted what the rollbacks through it lost.
+  Epoch accepted_loss_epoch = 0;  // See wire/rollback.h for both.
+  Epoch accepted_possible_loss_epoch = 0;
   TimePoint status_request_time = TimePoint::min();
   bool is_changing = false;
   TimePoint change_time;  // When is_changing was last set.
@@ -213,11 +214,19 @@ struct Volume {
   [[nodiscard]] bool is_divergent(const Replica& replica) const {
     return catena::is_divergent(replica.get_log_position(), rollbacks);
   }
-  // Whether `replica` has the only copy of writes whose loss nobody has accepted. It is then
-  // neither emptied nor deleted.
+  // Whether `replica` has, or may have, the only copy of writes whose loss nobody has accepted. It
+  // is then neither emptied nor deleted.
   [[nodiscard]] bool is_preserved(const Replica& replica) const {
-    const proto::Rollback* rollback = find_proven_rollback(replica.get_log_position(), rollbacks);
-    return !replica.is_member() && rollback != nullptr && rollback->epoch() > accepted_loss_epoch;
+    if (replica.is_member()) {
+      return false;
+    }
+    const LogPosition position = replica.get_log_position();
+    if (const proto::Rollback* rollback = find_proven_rollback(position, rollbacks)) {
+      return rollback->epoch() > accepted_loss_epoch;
+    }
+    const proto::Rollback* rollback =
+        find_unverified_rollback(position, replica.last_index, rollbacks);
+    return rollback != nullptr && rollback->epoch() > accepted_possible_loss_epoch;
   }
   [[nodiscard]] bool needs_reordering() const { return is_healthy && reordering.epoch == epoch; }
   // Lower is more urgent. `copies` is the number of copies that the volume counts as having.

@@ -1,6 +1,7 @@
 #include "wire/rollback.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <tuple>
 
@@ -82,6 +83,23 @@ const proto::Rollback* find_proven_rollback(const LogPosition& position,
     }
   }
   return nullptr;
+}
+
+const proto::Rollback* find_unverified_rollback(const LogPosition& position,
+                                                std::uint64_t last_index,
+                                                const Rollbacks& rollbacks) {
+  const auto precedes_rollback = std::bind_front(precedes, position);
+  auto rollback = std::ranges::find_if(rollbacks, precedes_rollback);
+  if (rollback == rollbacks.end()) {
+    return nullptr;
+  }
+  if (!rollback->merged_ends().empty()) {
+    rollback = std::ranges::find_if(rollback->merged_ends(), precedes_rollback);
+  }
+  return rollback->is_unverified() && position.prepared_epoch >= rollback->previous_epoch() &&
+                 last_index > rollback->last_index()
+             ? &*rollback
+             : nullptr;
 }
 
 bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "wire/server.pb.h"
 
 // A chain change that cannot prove that it has the latest log reuses the indexes of the writes that
@@ -31,15 +33,38 @@ const proto::Rollback* find_discarding_rollback(const LogPosition& position,
 // one proves nothing, and a merged one only through its ends.
 const proto::Rollback* find_proven_rollback(const LogPosition& position,
                                             const Rollbacks& rollbacks);
+// Returns the unverified rollback that has discarded uncommitted records of the replica, whose log
+// ends at `last_index`, or null. Nothing tells whether they were acknowledged.
+const proto::Rollback* find_unverified_rollback(const LogPosition& position,
+                                                std::uint64_t last_index,
+                                                const Rollbacks& rollbacks);
 // Returns whether find_discarding_rollback finds one.
 bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks);
 // Also true if the replica belongs to a successor of the volume's epoch that a rebuild has missed.
 bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volume);
 
-// Returns whether a divergent replica has revealed a loss that the operator has not accepted.
+// Returns the epoch through which the operator has accepted what the rollbacks have lost.
+inline std::uint64_t get_accepted_loss_epoch(const proto::Volume& volume) {
+  const proto::DataLoss& loss = volume.data_loss();
+  return loss.cause() == proto::DataLoss::DIVERGENT_REPLICA && !loss.is_accepted() ? 0
+                                                                                   : loss.epoch();
+}
+
+// The same for what unverified rollbacks may have lost.
+inline std::uint64_t get_accepted_possible_loss_epoch(const proto::Volume& volume) {
+  const proto::DataLoss& loss = volume.possible_loss();
+  return std::max(get_accepted_loss_epoch(volume), loss.is_accepted() ? loss.epoch() : 0);
+}
+
+inline bool has_unaccepted_possible_loss(const proto::Volume& volume) {
+  return volume.possible_loss().epoch() > get_accepted_possible_loss_epoch(volume);
+}
+
+// Returns whether a replica has revealed a loss or a possible one that the operator has not
+// accepted.
 inline bool has_unaccepted_loss(const proto::Volume& volume) {
-  return volume.data_loss().cause() == proto::DataLoss::DIVERGENT_REPLICA &&
-         !volume.data_loss().is_accepted();
+  return volume.data_loss().epoch() > get_accepted_loss_epoch(volume) ||
+         has_unaccepted_possible_loss(volume);
 }
 
 // Adds `rollback` in the order of the epochs. Beyond a limit it merges two neighbors, which makes

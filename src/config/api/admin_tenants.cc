@@ -58,6 +58,14 @@ admin::Response write_tenant(Catalog& catalog, const proto::TenantRecord& record
   return response;
 }
 
+// Release 0.3.0 recorded no id of a deleted tenant.
+bool is_known_as_deleted(const Catalog& catalog, const proto::TenantRecord& tenant) {
+  const auto& names = catalog.committed.get_deleted_names();
+  const auto entry = names.find(make_tenant_history_name(tenant.name()));
+  return entry != names.end() &&
+         (entry->second.tenant_id() == 0 || entry->second.tenant_id() >= tenant.id());
+}
+
 }  // namespace
 
 Status check_credential_capacity(const TenantStates& tenants,
@@ -244,12 +252,23 @@ AdminResult resume_credentials(Catalog& catalog, const admin::ResumeCredentialsR
 Result<bool> merge_saved_tenant(Catalog& catalog, const proto::TenantRecord& saved) {
   CATENA_RETURN_IF_ERROR(validate_name("tenant", saved.name()));
   const Result<const TenantState*> tenant = find_tenant(catalog, saved.name());
-  if (tenant ? (*tenant)->record.id() != saved.id()
-             : catalog.committed.get_deleted_names().contains(
-                   make_tenant_history_name(saved.name()))) {
+  if (tenant ? (*tenant)->record.id() > saved.id() : is_known_as_deleted(catalog, saved)) {
     return false;
   }
-  const proto::TenantRecord previous = tenant ? (*tenant)->record : proto::TenantRecord();
+  proto::TenantRecord previous = tenant ? (*tenant)->record : proto::TenantRecord();
+  if (tenant && previous.id() != saved.id()) {
+    // The store has missed the deletion of this predecessor.
+    if ((*tenant)->volume_count != 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the backup has a later tenant {} with id={}, but that with id={} has "
+                        "volume_count={}; delete those volumes, and repeat the restore",
+                        quote_text(saved.name()), saved.id(), previous.id(),
+                        (*tenant)->volume_count);
+    }
+    revoke_all_credentials(catalog, previous);
+    catalog.erase_tenant(saved.name());
+    previous.Clear();
+  }
   proto::TenantRecord record = previous;
   record.set_name(saved.name());
   record.set_id(saved.id());

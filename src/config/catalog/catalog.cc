@@ -229,6 +229,7 @@ void Catalog::erase_tenant(const std::string& name) {
   revoke_tokens([&](const admin::TokenInfo& token) { return token.tenant() == name; });
   const std::string history_name = make_tenant_history_name(name);
   deleted_names_[history_name].set_tenant(name);  // The store takes an empty value for an erasure.
+  deleted_names_[history_name].set_tenant_id(tenants_.at(name).record.id());
   committer_.write(make_name_key(history_name), deleted_names_[history_name]);
   tenants_.erase(name);
   committer_.erase(make_tenant_key(name));

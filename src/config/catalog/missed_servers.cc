@@ -1,6 +1,34 @@
 #include "config/catalog/missed_servers.h"
 
+#include "config/common/admin_operation.h"
+#include "config/common/node_list.h"
+#include "recovery/types.h"
+
 namespace catena::config {
+namespace {
+
+// A chain has two members, and one that has reported from its disk would have named the volume.
+std::vector<NodeId> list_possible_holders(const MetadataState& committed) {
+  std::vector<NodeId> servers;
+  std::size_t unknown_count = 0;
+  bool has_reported_volume = false;
+  for (const auto& [id, record] : committed.get_servers()) {
+    unknown_count += is_missed_server(record) || record.is_blank_since_rebuild() ? 1 : 0;
+    if (is_missed_server(record) && record.mode() != proto::ServerRecord::REMOVED) {
+      servers.push_back(id);
+      has_reported_volume |= record.missed_volume_id() != 0;
+    }
+  }
+  return has_reported_volume || unknown_count >= kMinMemberCount ? servers : std::vector<NodeId>();
+}
+
+bool is_released_since_rebuild(const MetadataState& committed, const std::string& name) {
+  const auto entry = committed.get_deleted_names().find(name);
+  return entry != committed.get_deleted_names().end() &&
+         entry->second.rebuild_time() == committed.get_cluster().rebuild_time();
+}
+
+}  // namespace
 
 std::vector<NodeId> list_missed_servers(const Catalog& catalog) {
   std::vector<NodeId> servers;
@@ -19,6 +47,21 @@ std::vector<NodeId> list_servers_awaiting_rebuild(const Catalog& catalog) {
     return record.missed_volume_id() == 0 && !is_missed_disk_absent(record);
   });
   return servers;
+}
+
+Result<VolumeId> find_known_volume_id(const MetadataState& committed, const VolumeNames& names,
+                                      const std::string& name) {
+  Result<VolumeId> id = find_volume_id(names, name);
+  if (id || is_released_since_rebuild(committed, name)) {
+    return id;
+  }
+  const std::vector<NodeId> servers = list_possible_holders(committed);
+  return servers.empty()
+             ? id
+             : make_error(ErrorCode::kFailedPrecondition,
+                          "volume {} is unknown, but may be on servers that the last rebuild "
+                          "missed ({}); start them and see `catena status`, or remove them",
+                          quote_text(name), format_nodes(servers));
 }
 
 void record_return(proto::ServerRecord& record, const proto::Registration& registration) {

@@ -28,6 +28,11 @@ std::vector<NodeId> list_missed_servers(const Catalog& catalog);
 // Returns those of them that have registered, so that only a further rebuild ends their state.
 std::vector<NodeId> list_servers_awaiting_rebuild(const Catalog& catalog);
 
+// As find_volume_id for `names`, but does not report kNotFound while missed servers may hold a
+// volume that `committed` lacks.
+Result<VolumeId> find_known_volume_id(const MetadataState& committed, const VolumeNames& names,
+                                      const std::string& name);
+
 // Call before `record` takes the disk of `registration`, and before its replicas are applied.
 void record_return(proto::ServerRecord& record, const proto::Registration& registration);
 // Stops waiting for the earlier disk of a missed server if no other server's past is unknown,

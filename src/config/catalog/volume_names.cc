@@ -52,6 +52,7 @@ void Catalog::record_name_history(const proto::VolumeSpec& spec, std::uint64_t r
   name.set_tenant_id(spec.tenant_id());
   *name.mutable_history() = spec.name_history();
   name.set_rename_revision(rename_revision);
+  name.set_rebuild_time(get_cluster().rebuild_time());
   committer_.write(make_name_key(spec.name()), name);
 }
 
@@ -63,6 +64,9 @@ void Catalog::rename_volume(VolumeId id, const std::string& name) {
   change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
     record.mutable_volume()->mutable_spec()->clear_name_history();
     assign_name(*record.mutable_volume()->mutable_spec(), name);
+    if (record.has_adopted_spec()) {
+      record.mutable_adopted_spec()->set_is_name_updated(true);
+    }
   });
   // This raises the credentials revision, which every gateway acknowledges.
   proto::TenantRecord tenant = tenants_.at(former.tenant()).record;

@@ -251,6 +251,14 @@ void evict_link_end(ChainTable& chains, VolumeState& volume, const ServerState& 
   }
 }
 
+// Returns the committed snapshot table of the replica from whose log the change continues.
+proto::SnapshotSummary get_source_summary(const ChangeCoordinator& coordinator) {
+  const auto participants = coordinator.get_participants();
+  const auto source =
+      std::ranges::find(participants, coordinator.get_log().value().source, &Participant::server);
+  return source->report.value().status().snapshots();
+}
+
 void commit_activation(ChainTable& chains, VolumeState& volume) {
   for (const Participant& member : volume.change->coordinator.get_members()) {
     CATENA_CHECK(member.report, "volume={} activates {}, which was not sealed", volume.id,
@@ -264,12 +272,19 @@ void commit_activation(ChainTable& chains, VolumeState& volume) {
                                      volume.change->coordinator.get_log().value(),
                                      data_loss ? data_loss->snapshot_loss().first_lost_index() : 0)
                : proto::LostSnapshots();
+  const bool needs_parent =
+      rollback && needs_released_parent(volume.record.volume().spec(),
+                                        get_source_summary(volume.change->coordinator));
   volume.is_sealed = false;
   finish_change(chains, volume, volume.change->coordinator.make_decision());
   if (rollback) {
     record_rollback(chains, volume, *rollback, data_loss);
     chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& record) {
       record_lost_snapshots(record, lost_snapshots);
+      if (needs_parent) {
+        count_probe("config.parent_needed_again");
+        record.mutable_volume()->mutable_spec()->mutable_parent()->clear_is_released();
+      }
     });
   }
   chains.write_volume(volume, VolumeWrite::kForMembers);

@@ -4,6 +4,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/check.h"
+#include "config/catalog/missed_servers.h"
 #include "config/chains/volume_prefetch.h"
 #include "wire/codec.h"
 #include "wire/exclusion.h"
@@ -225,14 +226,16 @@ void ChainTable::request_status(NodeId server, VolumeId volume) {
 }
 
 Result<VolumeState*> find_named_volume(ChainTable& chains, const std::string& name) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
-                          find_volume_id(chains.catalog.get_volume_names(), name));
+  CATENA_ASSIGN_OR_RETURN(
+      const VolumeId id,
+      find_known_volume_id(chains.catalog.committed, chains.catalog.get_volume_names(), name));
   return &chains.get_volume(id);
 }
 
 Result<const VolumeState*> find_named_volume(const ChainTable& chains, const std::string& name) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
-                          find_volume_id(chains.catalog.get_volume_names(), name));
+  CATENA_ASSIGN_OR_RETURN(
+      const VolumeId id,
+      find_known_volume_id(chains.catalog.committed, chains.catalog.get_volume_names(), name));
   return &chains.get_volume(id);
 }
 

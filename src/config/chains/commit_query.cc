@@ -66,6 +66,9 @@ void handle_commit_query_reply(ChainTable& chains, NodeId gateway, const CommitQ
   const Epoch last_epoch = volume->record.volume().epoch();
   const LogIndex last_index =
       find_longest_log(volume->change->coordinator.get_participants(), last_epoch).last_index;
+  if (reply.commit_epoch >= last_epoch && strip_shard(gateway) == volume->owner_gateway) {
+    volume->change->coordinator.handle_writer_answer();
+  }
   if (reply.commit_epoch >= last_epoch &&
       reply.commit_index > std::max(last_index, get_known_commit_index(*volume))) {
     count_probe("config.gateway_commit_recorded");

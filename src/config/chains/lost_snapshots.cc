@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "config/catalog/missed_servers.h"
 #include "config/common/admin_operation.h"
 #include "wire/rollback.h"
 #include "wire/snapshot_loss.h"
@@ -93,11 +94,16 @@ bool is_parent_lost(const MetadataState& metadata, const proto::VolumeSpec& spec
   const proto::VolumeRecord* record = metadata.find_volume(parent.volume_id());
   if (record == nullptr) {  // A server that the last rebuild has missed may still have it.
     return std::ranges::none_of(metadata.get_servers(), [](const auto& entry) {
-      return entry.second.mode() != proto::ServerRecord::REMOVED &&
-             (entry.second.is_missed_by_rebuild() || entry.second.missed_volume_id() != 0);
+      return entry.second.mode() != proto::ServerRecord::REMOVED && is_missed_server(entry.second);
     });
   }
-  return record->volume().is_deleted() ||
+  // The snapshot may have been freed after a flattening that the clone has then lost.
+  const proto::VolumeRecord* clone = metadata.find_volume(spec.id());
+  const bool is_freed =
+      clone != nullptr && clone->volume().has_data_loss() && record->has_snapshots() &&
+      !record->is_rebuilt() &&
+      std::ranges::count(record->snapshots().indexes(), parent.snapshot_index()) == 0;
+  return is_freed || record->volume().is_deleted() ||
          is_snapshot_lost(record->volume(), parent.snapshot_id(), parent.snapshot_index()) ||
          is_snapshot_lost(record->lost_snapshots().bounds(), parent.snapshot_id(),
                           parent.snapshot_index());

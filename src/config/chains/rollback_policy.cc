@@ -73,6 +73,10 @@ void set_data_loss(proto::Volume& record, proto::DataLoss loss, Epoch epoch) {
   spdlog::warn("volume {}: {}", record.spec().name(), describe_data_loss(loss));
 }
 
+std::string format_loss_time(const proto::DataLoss& loss) {
+  return fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<std::time_t>(loss.time())));
+}
+
 proto::DataLoss make_confirmed_loss(const ChainTable& chains, NodeId server) {
   proto::DataLoss loss = make_data_loss(chains, proto::DataLoss::CONFIRM, server);
   loss.set_may_lack_last_writes(true);
@@ -145,14 +149,30 @@ void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId serve
                  ? VolumeWrite::kForMembers
                  : VolumeWrite::kNone;
     });
-  } else if (const proto::Rollback* rollback =
-                 find_proven_rollback(get_log_position(status), record.rollbacks());
-             rollback != nullptr && rollback->epoch() > record.data_loss().epoch()) {
+    return;
+  }
+  const LogPosition position = get_log_position(status);
+  const proto::Rollback* proven = find_proven_rollback(position, record.rollbacks());
+  const proto::Rollback* rollback =
+      proven != nullptr
+          ? proven
+          : find_unverified_rollback(position, status.last_index(), record.rollbacks());
+  if (rollback == nullptr || rollback->epoch() <= record.data_loss().epoch()) {
+    return;
+  }
+  proto::DataLoss loss = make_data_loss(chains, proto::DataLoss::DIVERGENT_REPLICA, server);
+  loss.set_may_lack_last_writes(true);
+  loss.set_epoch(rollback->epoch());
+  if (proven != nullptr) {
     count_probe("config.discarded_writes_found");
-    proto::DataLoss loss = make_data_loss(chains, proto::DataLoss::DIVERGENT_REPLICA, server);
-    loss.set_may_lack_last_writes(true);
     chains.change_volume(volume, VolumeWrite::kForMembers, [&](proto::VolumeRecord& entry) {
-      set_data_loss(*entry.mutable_volume(), loss, rollback->epoch());
+      set_data_loss(*entry.mutable_volume(), loss, loss.epoch());
+    });
+  } else if (loss.epoch() > record.possible_loss().epoch()) {
+    count_probe("config.discarded_records_found");
+    spdlog::warn("volume {}: {}", record.spec().name(), describe_possible_loss(loss));
+    chains.change_volume(volume, VolumeWrite::kPrompt, [&](proto::VolumeRecord& entry) {
+      *entry.mutable_volume()->mutable_possible_loss() = loss;
     });
   }
 }
@@ -188,10 +208,19 @@ void confirm_unverified_replica(ChainTable& chains, VolumeState& volume, NodeId 
   });
 }
 
+bool needs_released_parent(const proto::VolumeSpec& spec, const proto::SnapshotSummary& summary) {
+  return spec.parent().is_released() && (summary.table_index() == 0 || summary.needs_parent());
+}
+
 void release_preserved_replicas(ChainTable& chains, VolumeState& volume) {
   count_probe("config.preserved_replicas_released");
   chains.change_volume(volume, VolumeWrite::kPrompt, [](proto::VolumeRecord& record) {
-    record.mutable_volume()->mutable_data_loss()->set_is_accepted(true);
+    if (record.volume().has_data_loss()) {
+      record.mutable_volume()->mutable_data_loss()->set_is_accepted(true);
+    }
+    if (record.volume().has_possible_loss()) {
+      record.mutable_volume()->mutable_possible_loss()->set_is_accepted(true);
+    }
   });
 }
 
@@ -206,9 +235,15 @@ bool has_undelivered_rollbacks(const ChainTable& chains, const VolumeState& volu
              volume.record.activation_revision();
 }
 
+std::string describe_possible_loss(const proto::DataLoss& loss) {
+  return fmt::format(
+      "possible: {} returned at {} with writes that the volume had continued without; they were "
+      "acknowledged only if the other members ran on old copies of their disks",
+      NodeId{loss.server()}, format_loss_time(loss));
+}
+
 std::string describe_data_loss(const proto::DataLoss& loss) {
-  const std::string time =
-      fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<std::time_t>(loss.time())));
+  const std::string time = format_loss_time(loss);
   if (loss.cause() == proto::DataLoss::DIVERGENT_REPLICA) {
     return fmt::format(
         "{} returned at {} with a later state than the volume had continued from; the writes "

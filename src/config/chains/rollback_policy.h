@@ -30,13 +30,18 @@ NodeId find_unverified_replica(const VolumeState& volume);
 // Lets the volume use that replica.
 void confirm_unverified_replica(ChainTable& chains, VolumeState& volume, NodeId server);
 
+// Returns whether the volume has released a parent that the table of `summary` needs. A rollback
+// can discard the end of a flattening.
+bool needs_released_parent(const proto::VolumeSpec& spec, const proto::SnapshotSummary& summary);
+
 // Accepts the loss that they have revealed, so that they can be emptied or deleted.
 void release_preserved_replicas(ChainTable& chains, VolumeState& volume);
 
 // Returns whether the head may lack a rollback, and would then let a divergent replica join.
 bool has_undelivered_rollbacks(const ChainTable& chains, const VolumeState& volume);
 
-// Returns a sentence for the operator.
+// Each returns a sentence for the operator.
+std::string describe_possible_loss(const proto::DataLoss& loss);
 std::string describe_data_loss(const proto::DataLoss& loss);
 
 }  // namespace catena::config

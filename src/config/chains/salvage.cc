@@ -221,6 +221,7 @@ class Salvage {
     volume.retry_time = kDistantPast;
     if (can_start_change(chains_, volume)) {
       CATENA_ASSIGN_OR_RETURN(const PlannedChain members, choose_members(volume, plan));
+      commit_preserved_records(volume);
       start_change(chains_, volume, members);
       volume.change->is_salvage = true;
       volume.change->salvage_source = source_;
@@ -228,6 +229,27 @@ class Salvage {
       chains_.queue.push(volume);
     }
     return false;
+  }
+
+  // Returns whether the chosen source has uncommitted records that may have been acknowledged.
+  [[nodiscard]] bool has_preserved_records(const VolumeState& volume) const {
+    const proto::Volume& record = volume.record.volume();
+    const auto status = statuses_->find(source_);
+    return status != statuses_->end() && find_retained(record, source_) != nullptr &&
+           find_unverified_rollback(get_log_position(status->second), status->second.last_index(),
+                                    record.rollbacks()) != nullptr;
+  }
+
+  // The Seal then has the source commit them, which makes it divergent.
+  void commit_preserved_records(VolumeState& volume) {
+    if (!has_preserved_records(volume)) {
+      return;
+    }
+    chains_.change_volume(volume, VolumeWrite::kDeferred, [this](proto::VolumeRecord& record) {
+      auto& retained = *record.mutable_volume()->mutable_retained();
+      std::ranges::find(retained, std::to_underlying(source_), &proto::RetainedReplica::server)
+          ->set_base_index(statuses_->at(source_).last_index());
+    });
   }
 
   std::vector<Participant> make_participants(const VolumeState& volume) {
@@ -239,6 +261,9 @@ class Salvage {
       const proto::Member* member = find_member(record, server);
       proto::SealReport report;
       *report.mutable_status() = statuses_->at(server);
+      if (server == source_ && has_preserved_records(volume)) {
+        report.mutable_status()->set_commit_index(report.status().last_index());
+      }
       if (may_have_successor) {
         report.mutable_status()->set_freshness(proto::STALE);
       }

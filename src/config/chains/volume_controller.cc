@@ -73,7 +73,23 @@ bool is_outdated(const ChainTable& chains, const VolumeState& volume,
     return true;
   }
   return is_commandable(chains.get_server(server)) &&
-         count_copies(chains, volume) < std::max<std::size_t>(order.copy_count(), kMinMemberCount);
+         (order.is_delayed() || count_copies(chains, volume) <
+                                    std::max<std::size_t>(order.copy_count(), kMinMemberCount));
+}
+
+// The members' blocks may go bad while an order for a former copy waits for its server. So that
+// order is withdrawn on the server's return, and the scheduler verifies them again. Returns whether
+// it changed `record`.
+bool mark_delayed_orders(const ChainTable& chains, proto::Volume& record) {
+  bool has_changed = false;
+  for (proto::DeleteOrder& order : *record.mutable_delete_orders()) {
+    if (!order.is_delayed() && order.has_retained() && !order.retained().was_temporary() &&
+        is_unreachable(chains.get_server(NodeId{order.server()}))) {
+      order.set_is_delayed(true);
+      has_changed = true;
+    }
+  }
+  return has_changed;
 }
 
 // An order may wait for its server for any time. Returns whether it changed the record.
@@ -122,6 +138,7 @@ void update_record(ChainTable& chains, const VolumeState& volume) {
     }
     bool has_other_change = withdraw_outdated_orders(chains, volume, record);
     has_other_change |= update_other_replicas(chains, record);
+    has_other_change |= mark_delayed_orders(chains, record);
     return has_other_change ? std::max(write, VolumeWrite::kBackground) : write;
   });
 }
@@ -333,6 +350,7 @@ void order_replica_deletion(ChainTable& chains, VolumeState& volume, NodeId serv
       proto::DeleteOrder& order = *changed.mutable_delete_orders()->rbegin();
       *order.mutable_retained() = *retained;
       order.set_copy_count(std::min(count_copies(chains, volume), kCopyCount));
+      mark_delayed_orders(chains, changed);
     }
     erase_elements(*changed.mutable_retained(), [&](const proto::RetainedReplica& retained) {
       return NodeId{retained.server()} == server;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "config/catalog/catalog.h"
 
 // A forced rebuild takes a volume's spec from the restored store or from a member that was behind.
@@ -17,12 +19,24 @@ void record_updated_settings(proto::VolumeRecord& record,
 std::uint64_t allocate_sequence(Catalog& catalog, const proto::VolumeRecord& record,
                                 std::uint64_t previous_sequence);
 
-// For a further rebuild. Returns `activation` with what the operator has changed in `record` since
-// the earlier rebuild, unless `activation` is later than `record`.
+// Returns the revision at which the volume is last known to have had its name. Of two volumes with
+// one name, the other has given it up.
+std::uint64_t get_name_revision(const proto::VolumeRecord& record);
+
+// For a further rebuild. Returns `activation` with the merged spec of both, unless `activation` is
+// later than `record`.
 proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume activation);
 
 // Takes from the activations of a missed server what has changed since the adopted specs, unless
 // the operator has changed it again after the rebuild.
 void merge_missed_specs(Catalog& catalog, const proto::Registration& registration);
+
+// Returns the volumes that the missed `server` knows to be deleted, and that cannot have served
+// since, because it is one of their members.
+std::vector<VolumeId> list_missed_deletions(const Catalog& catalog, NodeId server,
+                                            const proto::Registration& registration);
+
+// Returns the numbers of the fields of proto::VolumeSpec, once for each merge rule.
+std::vector<int> list_merged_fields();
 
 }  // namespace catena::config

@@ -24,6 +24,29 @@ constexpr Duration kCollectionTimeout = 8s;
 constexpr std::uint64_t kTermMargin = 100;
 constexpr std::uint64_t kRevisionMargin = 100'000'000;
 
+// The newest is first.
+using VolumeRecords = std::map<VolumeId, proto::VolumeRecord, std::greater<>>;
+
+// The volume that is last known to have had a name keeps it, and the others get a suffix.
+void resolve_name_conflicts(VolumeRecords& records) {
+  std::vector<proto::VolumeRecord*> listed;
+  for (auto& [id, record] : records) {
+    if (!record.volume().is_deleted()) {
+      listed.push_back(&record);
+    }
+  }
+  std::ranges::stable_sort(listed, std::greater(), [](const proto::VolumeRecord* record) {
+    return get_name_revision(*record);
+  });
+  std::set<std::string> names;
+  for (proto::VolumeRecord* record : listed) {
+    proto::VolumeSpec& spec = *record->mutable_volume()->mutable_spec();
+    while (!names.insert(spec.name()).second) {
+      spec.set_name(fmt::format("{}-{}", spec.name(), spec.id()));
+    }
+  }
+}
+
 bool is_newer(const proto::Volume& first, const proto::Volume& second) {
   return std::pair(first.epoch(), first.revision()) > std::pair(second.epoch(), second.revision());
 }
@@ -360,25 +383,21 @@ void Rebuild::write_gateways() {
   }
 }
 
-// `names` are those of the newer volumes, which keep a name that was reused.
-void Rebuild::restore_volume(proto::VolumeRecord& record, std::set<std::string>& names) {
+void Rebuild::restore_volume(proto::VolumeRecord& record) {
   proto::Volume& volume = *record.mutable_volume();
   withdraw_delete_orders(volume);
   // The members are not told when the server of a retained replica is removed.
   erase_elements(*volume.mutable_retained(), [&](const proto::RetainedReplica& retained) {
     return !health_.get_servers().contains(NodeId{retained.server()});
   });
-  while (!names.insert(volume.spec().name()).second) {
-    volume.mutable_spec()->set_name(fmt::format("{}-{}", volume.spec().name(), volume.spec().id()));
-  }
   assign_tenant(*volume.mutable_spec());
   record.set_is_rebuilt(volume.epoch() != 0);
   ++volume_count_;
 }
 
 void Rebuild::write_volumes() {
-  std::map<VolumeId, proto::VolumeRecord, std::greater<>> records(
-      catalog_.committed.get_volumes().begin(), catalog_.committed.get_volumes().end());
+  VolumeRecords records(catalog_.committed.get_volumes().begin(),
+                        catalog_.committed.get_volumes().end());
   for (const auto& [id, activation] : activations_) {
     // The tenant of a volume that the store knows to be deleted may have a successor of its name.
     if (!records.contains(id) && tracked_ids_.contains(id)) {
@@ -388,10 +407,10 @@ void Rebuild::write_volumes() {
       adopt_if_newer(apply_later_changes(record, activation), *record.mutable_volume());
     }
   }
-  std::set<std::string> names;
   const bool has_missing_servers = !list_missing_servers().empty();
-  for (auto& [id, record] : records) {
-    proto::Volume& volume = *record.mutable_volume();
+  for (auto next = records.begin(); next != records.end();) {
+    const VolumeId id = next->first;
+    proto::Volume& volume = *(next++)->second.mutable_volume();
     if (!volume.is_deleted() && deleted_volumes_.contains(id)) {
       count_probe("config.deleted_volume_not_restored");
       mark_deleted(volume);
@@ -400,10 +419,14 @@ void Rebuild::write_volumes() {
       // As an untracked id it is adopted by a later rebuild if a replica appears.
       tracked_ids_.remove({id, id + 1});
       catalog_.erase_rebuilt_volume(id);
-      continue;
+      records.erase(id);
     }
+  }
+  resolve_name_conflicts(records);
+  for (auto& [id, record] : records) {
+    proto::Volume& volume = *record.mutable_volume();
     if (!volume.is_deleted()) {
-      restore_volume(record, names);
+      restore_volume(record);
     }
     const std::uint64_t revision = catalog_.allocate_revision();
     // A current store lacks only what the earlier rebuild has missed.

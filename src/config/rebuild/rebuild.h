@@ -50,7 +50,7 @@ class Rebuild {
   void find_replaced_disks();
   void write_servers();
   void write_gateways();
-  void restore_volume(proto::VolumeRecord& record, std::set<std::string>& names);
+  void restore_volume(proto::VolumeRecord& record);
   void write_volumes();
   void write_id_ranges();
 

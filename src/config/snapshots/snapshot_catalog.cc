@@ -9,6 +9,7 @@
 #include "config/chains/chain_members.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/rebuild_blocker.h"
+#include "config/chains/rollback_policy.h"
 
 namespace catena::config {
 namespace {
@@ -31,9 +32,10 @@ SnapshotCatalog::SnapshotCatalog(EventLoop& loop, Transport& transport, Catalog&
 void SnapshotCatalog::handle_statuses(
     const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& statuses) {
   for (const proto::ReplicaStatus& status : statuses) {
+    const VolumeId id = status.volume_id();
     if (status.gaps().empty() &&
-        (status.has_snapshots() || catalog_.get_snapshots().has_summary(status.volume_id()))) {
-      apply_summary(status.volume_id(), status.prepared_epoch(), status.snapshots());
+        (status.has_snapshots() || catalog_.get_snapshots().has_summary(id))) {
+      apply_summary(id, status.prepared_epoch(), status.snapshots());
     }
   }
 }
@@ -50,8 +52,8 @@ void SnapshotCatalog::apply_summary(VolumeId id, Epoch epoch,
     return;
   }
   const proto::VolumeSpec& spec = record->volume().spec();
-  if (catalog_.update_snapshot_summary(id, epoch, summary) &&
-      (spec.is_hidden() || !summary.hidden_ids().empty() || reads_parent(spec))) {
+  const bool is_newer = catalog_.update_snapshot_summary(id, epoch, summary);
+  if (spec.is_hidden() || (is_newer && (!summary.hidden_ids().empty() || reads_parent(spec)))) {
     cleanups_.try_emplace(id);
   }
 }

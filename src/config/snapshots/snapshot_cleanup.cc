@@ -16,6 +16,12 @@ bool is_parent_unused(const proto::VolumeSpec& spec, const proto::SnapshotSummar
   return reads_parent(spec) && summary.table_index() != 0 && !summary.needs_parent();
 }
 
+// A chain change can drop the revert that frees it.
+bool has_unread_live_layer(const proto::VolumeSpec& spec, const proto::SnapshotSummary& summary) {
+  return spec.is_hidden() && summary.live_bytes() != 0 &&
+         (summary.snapshot_count() != 0 || !summary.hidden_ids().empty());
+}
+
 }  // namespace
 
 void SnapshotCatalog::run_cleanups() {
@@ -62,8 +68,9 @@ bool SnapshotCatalog::advance_cleanup(VolumeId id, Cleanup& cleanup) {
   if (has_visible_name && !is_delivered(chains_.get_table(), *volume)) {
     return true;
   }
-  if (has_visible_name || has_removable_snapshot(id) ||
-      is_parent_unused(spec, catalog_.get_snapshots().get_summary(id))) {
+  const proto::SnapshotSummary& summary = catalog_.get_snapshots().get_summary(id);
+  if (has_visible_name || has_removable_snapshot(id) || is_parent_unused(spec, summary) ||
+      has_unread_live_layer(spec, summary)) {
     cleanup.job = jobs_.start_job(id, make_cleanup_planner(id));
     return true;
   }

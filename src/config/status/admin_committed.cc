@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
+#include "config/catalog/missed_servers.h"
 #include "config/catalog/tokens.h"
 #include "config/status/admin_reports.h"
 #include "config/status/credential_clients.h"
@@ -13,8 +14,9 @@ namespace {
 
 AdminResult show_committed_volume(const ReplicaView& replica, const std::string& name,
                                   bool is_explanation) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
-                          find_volume_id(replica.committed.get_volume_names(), name));
+  CATENA_ASSIGN_OR_RETURN(
+      const VolumeId id,
+      find_known_volume_id(replica.committed, replica.committed.get_volume_names(), name));
   admin::Response response;
   if (is_explanation) {
     *response.mutable_explanation()->mutable_volume() = describe_committed_volume(replica, id);

@@ -7,6 +7,7 @@
 
 #include "base/arithmetic.h"
 #include "base/assign_or_return.h"
+#include "config/catalog/missed_servers.h"
 #include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/lost_snapshots.h"
@@ -20,6 +21,7 @@
 #include "config/status/node_versions.h"
 #include "config/status/server_problems.h"
 #include "config/status/status_problems.h"
+#include "wire/rollback.h"
 
 namespace catena::config {
 namespace {
@@ -207,6 +209,9 @@ admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto
     info.set_flattening(spec.parent().is_flattening());
   }
   std::vector<std::string> losses = list_snapshot_losses(replica.committed, spec.id());
+  if (has_unaccepted_possible_loss(record)) {
+    losses.insert(losses.begin(), describe_possible_loss(record.possible_loss()));
+  }
   if (record.has_data_loss()) {
     losses.insert(losses.begin(), describe_data_loss(record.data_loss()));
   }
@@ -388,16 +393,18 @@ admin::ServerInfo describe_server(const ZoneView& zone, const proto::ServerRecor
 }
 
 AdminResult show_volume(const ZoneView& zone, const admin::VolumeName& request) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
-                          find_volume_id(zone.committed.get_volume_names(), request.name()));
+  CATENA_ASSIGN_OR_RETURN(
+      const VolumeId id,
+      find_known_volume_id(zone.committed, zone.committed.get_volume_names(), request.name()));
   admin::Response response;
   *response.mutable_volume() = report_volume(zone, id);
   return response;
 }
 
 AdminResult explain_volume(const ZoneView& zone, const admin::VolumeName& request) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
-                          find_volume_id(zone.committed.get_volume_names(), request.name()));
+  CATENA_ASSIGN_OR_RETURN(
+      const VolumeId id,
+      find_known_volume_id(zone.committed, zone.committed.get_volume_names(), request.name()));
   admin::Response response;
   admin::VolumeExplanation& explanation = *response.mutable_explanation();
   *explanation.mutable_volume() = report_volume(zone, id);

@@ -16,6 +16,7 @@
 #include "config/status/leader_survey.h"
 #include "config/status/server_problems.h"
 #include "config/status/snapshot_problems.h"
+#include "wire/rollback.h"
 
 namespace catena::config {
 namespace {
@@ -190,12 +191,14 @@ std::optional<Problem> find_preserved_replica(const ZoneView& zone, VolumeId id)
     return std::nullopt;
   }
   const proto::Volume& record = zone.get_volume(id).record.volume();
+  const bool is_proven = record.data_loss().epoch() > get_accepted_loss_epoch(record);
   return Problem{
       .kind = "replica_preserved",
-      .severity = Severity::kCritical,
-      .reason = fmt::format("the volume has continued without writes that {} holds, so that "
+      .severity = is_proven ? Severity::kCritical : Severity::kWarning,
+      .reason = fmt::format("the volume has continued without writes that {} holds{}, so that "
                             "replica is preserved",
-                            format_nodes(servers)),
+                            format_nodes(servers),
+                            is_proven ? "" : " and that were probably never acknowledged"),
       .action = fmt::format("To return to that replica and discard the later writes, see `catena "
                             "volume salvage {} --server {}`. The command discards it instead",
                             record.spec().name(), servers.front()),

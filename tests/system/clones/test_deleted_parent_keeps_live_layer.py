@@ -1,14 +1,6 @@
-"""A deleted parent keeps the data after its last snapshot for as long as a clone exists.
+"""The deletion of a parent frees the data after its last snapshot, also across a chain change.
 
-Promise: a deletion frees all but the snapshots that clones read.
-
-What goes wrong: the parent's head is cut off from the other members when the volume is deleted.
-The command succeeds. The blocks that nobody can read stay on three servers, also after a restart
-of the cluster, and no quota counts them.
-
-Cause: the cleanup planner (src/config/snapshots/snapshot_cleanup.cc) sets `has_reverted` when it
-plans the revert that frees them. The chain change drops that record, the planner skips the revert
-in the next epoch, and `advance_cleanup` has no condition that starts another job.
+The parent's head is cut off from the other members when the volume is deleted.
 """
 import os
 
@@ -25,7 +17,6 @@ def get_parent_bytes(cluster):
     return parent["used_bytes"]
 
 
-@pytest.mark.open_bug("cut_off_head")
 @pytest.mark.parametrize("is_head_cut_off", [True, False], ids=["cut_off_head", "control"])
 def test_deletion_frees_the_live_layer(cluster, is_head_cut_off):
     cluster.run_command("volume", "create", "base", "--size", "32M")

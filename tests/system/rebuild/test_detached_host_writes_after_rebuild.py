@@ -1,11 +1,6 @@
-"""Promise (docs/openstack.md, Operations): after a detach, that host can no longer write.
+"""A detach does not succeed for a volume that only the servers missed by a rebuild know.
 
-etcd is lost, and `config rebuild --force` misses the three servers of an attached volume. The
-driver's detach then succeeds at once. When the servers return and the second rebuild adopts the
-volume, its export is back and still owns it, and the detached host writes.
-
-Cause: the API answers 404 for a volume that only missed servers know, and Backend.delete_exports
-(cinder-driver/catena_cinder/backend.py) takes each 404 for a deleted volume.
+Its export would return with them, and the detached host could write.
 """
 import contextlib
 
@@ -22,7 +17,6 @@ from nvme_support import try_write
 SERVER_COUNT = 6
 
 
-@pytest.mark.open_bug("missed_chain")
 @pytest.mark.parametrize("is_chain_missed", [True, False], ids=["missed_chain", "control"])
 def test_host_cannot_write_after_its_detach(start_cluster, is_chain_missed):
     cluster = start_cluster(server_count=SERVER_COUNT)

@@ -1,19 +1,4 @@
-"""A forced rebuild undoes a renaming, and the deletion of a parent, for good.
-
-Promise (docs/rebuild.md): "Until a missing server returns, a volume has the size, name, limits and
-read-only flag of the rolled-back store. Later values on that server then replace them."
-
-What goes wrong: etcd is restored from a backup, and `config rebuild --force` misses the servers of
-two volumes that have exchanged their roles since (`db` became `db-old`, and `db-new` became `db`).
-After the servers have returned, the limits are the later ones, but the names are not: `db` leads to
-the retired data, and the live volume is `db-new`. The status is OK, and a second rebuild is
-refused. In the same way, a parent that was deleted since is listed again and is writable, although
-its servers know that it is hidden and have discarded its writes after the last snapshot.
-
-Cause: `merge_missed_spec` (src/config/rebuild/missed_specs.cc) takes the returning server's name
-only for an interrupted import, and never takes `is_hidden`. The leader then overwrites the servers'
-records with its own.
-"""
+"""Servers that a forced rebuild has missed bring back later renamings and a parent's deletion."""
 import pytest
 
 from harness import require_condition
@@ -45,7 +30,6 @@ def add_empty_server(cluster):
     require_server_count(cluster, len(SERVERS) + 1)
 
 
-@pytest.mark.open_bug("missed_servers")
 @pytest.mark.parametrize("misses_servers", [True, False], ids=["missed_servers", "control"])
 def test_names_of_returning_servers_replace_the_restored_ones(start_cluster, misses_servers):
     cluster = start_cluster(len(SERVERS))
@@ -65,7 +49,6 @@ def test_names_of_returning_servers_replace_the_restored_ones(start_cluster, mis
     assert read_characters(cluster, "db") == "N" * BLOCK_COUNT, list_volume_names(cluster)
 
 
-@pytest.mark.open_bug("missed_servers")
 @pytest.mark.parametrize("misses_servers", [True, False], ids=["missed_servers", "control"])
 def test_deleted_parent_stays_deleted(start_cluster, misses_servers):
     cluster = start_cluster(len(SERVERS))

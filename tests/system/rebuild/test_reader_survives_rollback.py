@@ -1,14 +1,7 @@
-"""A client that has read a discarded write is not stopped, and writes on top of the older data.
+"""A volume does not resume without a write that a running client has read.
 
-Promise: reads never go back in time, and a gateway that has seen a commit keeps the volume from
-resuming without it.
-
-What goes wrong: all members restart on copies of their disks from a config outage. The gateway of
-the writer restarts, but that of a reader runs throughout. The reader has read B, then reads A, and
-may write. No loss is recorded. If that client had written B itself, the volume would wait.
-
-Cause: read replies carry no commit index, so `commit_position_` and the client's position, which
-`check_rollbacks` (src/gateway/volume_client.cc) and the stall report use, advance only by writes.
+All members restart on copies of their disks from a config outage. The writer's gateway restarts,
+but the reader's runs throughout.
 """
 import pytest
 
@@ -18,7 +11,6 @@ from metadata_support import require_server_count, wait_for_stamps
 from volume_support import get_data_loss
 
 
-@pytest.mark.open_bug("reader")
 @pytest.mark.parametrize("is_own_write", [False, True], ids=["reader", "control"])
 def test_client_never_reads_older_data(cluster, is_own_write):
     cluster.run_command("volume", "create", "v", "--size", "1M")

@@ -1,13 +1,6 @@
-"""A returning server deletes the only intact copy of a block, whose damage no member has found.
+"""A returning server keeps its former copy until the members' blocks have been read again.
 
-Promise: a former copy is deleted only after the members' blocks were read.
-
-What goes wrong: a server is down, and is replaced. While its delete order waits, a block goes bad
-on all members. The server returns with that block intact and current, and deletes it at once.
-The block is EIO for good. If a read had found the damage before the return, it is repaired.
-
-Cause: the verifying read precedes the order (`order_replica_deletion` in
-src/config/chains/volume_controller.cc), and is not repeated however long the order has waited.
+While its delete order waits, a block goes bad on all members.
 """
 import time
 
@@ -18,7 +11,6 @@ from disk_support import MARKED_BLOCK, damage_marked_block
 from harness import BLOCK_SIZE, HEAL_TIMEOUT, make_block, require_condition, wait_until
 
 
-@pytest.mark.open_bug("unnoticed")
 @pytest.mark.parametrize("is_damage_known", [False, True], ids=["unnoticed", "control"])
 def test_former_member_supplies_the_block(start_cluster, is_damage_known):
     cluster = start_cluster(server_count=4, settings=["recovery.replace_delay=2s"])

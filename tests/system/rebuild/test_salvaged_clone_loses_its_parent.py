@@ -1,14 +1,4 @@
-"""A flattened clone that is salvaged from an earlier copy gives EIO, although its parent exists.
-
-Promise: after a salvage, a block reads as its last write, older data or zeroes.
-
-What goes wrong: a member fails, and the clone is flattened on the other two, which then lose their
-disks. After the salvage from the first member, every inherited block is EIO for good.
-`volume flatten` calls the volume flat, and `volume show` names no parent.
-
-Cause: the cleanup planner (src/config/snapshots/snapshot_cleanup.cc) sets `is_released` in the
-spec, and nothing clears it when the chain's table needs the parent again.
-"""
+"""A flattened clone that is salvaged from an earlier copy reads its parent again."""
 import pytest
 
 from clone_support import create_separate_clone, has_parent
@@ -16,7 +6,6 @@ from harness import HEAL_TIMEOUT, make_block, require_condition, wait_until
 from volume_support import write_volume
 
 
-@pytest.mark.open_bug("flattened")
 @pytest.mark.parametrize("is_flattened", [True, False], ids=["flattened", "control"])
 def test_salvaged_clone_reads_inherited_blocks(start_cluster, is_flattened):
     cluster = start_cluster(server_count=6, settings=["recovery.rebalance=false"])

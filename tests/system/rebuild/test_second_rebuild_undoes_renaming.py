@@ -1,14 +1,4 @@
-"""A second `config rebuild` undoes a rename or a deletion that followed the forced one.
-
-Promise: the missed servers' state wins only "unless the operator has set these since".
-
-What goes wrong: a forced rebuild adopts a volume from a former member. The operator renames it, or
-deletes it while it has a clone. The missed servers return. After the second rebuild the volume is
-listed under its old name.
-
-Cause: `apply_later_changes` (src/config/rebuild/missed_specs.cc) keeps the limits and flags of the
-record, but takes the name and `is_hidden` from the returning servers' activation.
-"""
+"""A second `config rebuild` keeps a renaming or a deletion that followed the forced one."""
 import pytest
 
 from harness import CONFIG_NODES, HEAL_TIMEOUT, make_block, require_condition, wait_until
@@ -19,7 +9,6 @@ COMMANDS = {"rename": ["volume", "rename", "old", "new"],
             "delete": ["volume", "delete", "old", "--force"]}
 
 
-@pytest.mark.open_bug("delete", "rename")
 @pytest.mark.parametrize("command, is_between_rebuilds",
                          [("rename", True), ("delete", True), ("rename", False), ("delete", False)],
                          ids=["rename", "delete", "control_rename", "control_delete"])

@@ -29,6 +29,8 @@ namespace catena {
 namespace {
 
 constexpr Duration kConfirmationPollInterval = 5ms;
+// Of the copy of the tokens that authorizes a stale read. An idle leader commits every 250 ms.
+constexpr Duration kMaxTokenAge = 3s;
 constexpr Duration kMaxCommitAge = 360ms;
 constexpr const char* kRolledBackReason =
     "the config store was lost or rolled back; run `catena config rebuild`";
@@ -113,7 +115,15 @@ struct AdminBackend {
 
   [[nodiscard]] AdminOutcome answer_stale_query(const admin::Request& request) const {
     const NodeId leader = service.get_leader();
-    AdminOutcome outcome{service.answer_stale_query(request), get_leader_address(config, leader)};
+    // A monitor needs the status most when no replica can check its token.
+    const bool may_be_revoked = !request.token_sha256().empty() && !request.has_get_status() &&
+                                loop.get_time() > store.get_sync_time() + kMaxTokenAge;
+    AdminOutcome outcome{
+        may_be_revoked
+            ? make_error(ErrorCode::kUnavailable,
+                         "{} may have missed a revocation, so it needs the admin token", config.id)
+            : service.answer_stale_query(request),
+        get_leader_address(config, leader)};
     if (is_retryable(outcome.result)) {
       outcome.result.error().message += monitor.describe_problems();
       return outcome;

@@ -23,8 +23,9 @@ enum class RotationStep : std::uint8_t {
 struct Rotation {
   std::optional<RotationStep> key_step;
   bool replaces_admin_token = false;
-  std::optional<RotationStep> nbd_step;     // kBegin or kFinish.
-  std::vector<std::string> nbd_identities;  // For kBegin: the credentials that have certificates.
+  std::optional<RotationStep> nbd_step;  // kBegin or kFinish.
+  std::vector<std::string>
+      nbd_identities;  // For kBegin: the credentials that may have certificates.
 };
 
 // Everything from which the credentials of a cluster are issued. No host holds all of it.

@@ -168,7 +168,6 @@ Status update_local_inventory(Inventory& inventory, const LocalClusterOptions& o
   if (options.row_count != 0) {
     CATENA_RETURN_IF_ERROR(assign_rows(inventory, options.row_count));
   }
-  inventory.settings.try_emplace(std::string(kSettingsPrefix) + "gateway.nbd_owner_only", "true");
   for (const std::string& setting : options.settings) {
     const std::size_t separator = setting.find('=');
     if (separator == std::string::npos) {

@@ -122,6 +122,11 @@ class EtcdStore::Implementation {
     return time < attempt_->confirmed_time;
   }
 
+  TimePoint get_sync_time() {
+    const std::lock_guard lock(mutex_);
+    return attempt_ ? std::max(attempt_->event_time, attempt_->confirmed_time) : TimePoint();
+  }
+
  private:
   enum class Phase : std::uint8_t { kLoading, kFollowing, kLeading, kEnded };
 
@@ -140,6 +145,7 @@ class EtcdStore::Implementation {
     bool is_abandoned = false;  // Only the observer's thread writes it.
     EtcdEntry leader;
     Clock::time_point leader_contact_time;  // Of its last commit or message.
+    Clock::time_point event_time;  // When the reader last delivered a commit or a snapshot.
     Clock::time_point next_probe_time;
     int remaining_probe_count = kMinProbeCount;  // Fast ones, before a campaign.
     Clock::time_point last_write_time;
@@ -337,7 +343,8 @@ class EtcdStore::Implementation {
     }
     attempt->leader = leader_;
     attempt->log_budget = log_budget_;
-    attempt->leader_contact_time = Clock::now();
+    attempt->event_time = Clock::now();
+    attempt->leader_contact_time = attempt->event_time;
     attempt->next_probe_time = attempt->leader_contact_time + kFirstProbeDelay;
     attempt->remaining_probe_count = kMinProbeCount;
     attempt->is_leader_suspected = false;
@@ -562,6 +569,8 @@ void EtcdStore::start(MetadataObserver* observer) { implementation_->start(obser
 void EtcdStore::commit(const MetadataBatch& changes, CommitCallback callback) {
   implementation_->commit(changes, std::move(callback));
 }
+TimePoint EtcdStore::get_sync_time() const { return implementation_->get_sync_time(); }
+
 bool EtcdStore::has_led_until(TimePoint time) const { return implementation_->has_led_until(time); }
 void EtcdStore::resign(Duration campaign_delay) { implementation_->resign(campaign_delay); }
 void EtcdStore::suspect_leader(NodeId leader) { implementation_->suspect_leader(leader); }

@@ -34,6 +34,8 @@ class EtcdStore final : public MetadataStore {
   // Returns true only if this replica leads and no successor had been elected by `time`, a reading
   // of BootClock. That takes a commit that starts after `time`, which this call requests.
   [[nodiscard]] bool has_led_until(TimePoint time) const;
+  // Returns when this replica last received or made a commit, as a reading of BootClock.
+  [[nodiscard]] TimePoint get_sync_time() const;
 
  private:
   class Implementation;

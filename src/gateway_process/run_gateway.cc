@@ -75,7 +75,8 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
         const auto address,
         parse_loopback_address("gateway.nbd_address", settings.nbd_address,
                                "use gateway.nbd_tls_address for remote clients"));
-    endpoints.push_back({.address = address, .is_owner_only = settings.nbd_owner_only});
+    endpoints.push_back(
+        {.address = address, .is_owner_only = settings.nbd_owner_only.value_or(true)});
   }
   if (!settings.nbd_tls_address.empty()) {
     CATENA_ASSIGN_OR_RETURN(const auto address, resolve_tls_address(settings.nbd_tls_address));

@@ -2,6 +2,7 @@
 
 #include <fmt/ostream.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -9,6 +10,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
+#include <map>
 #include <utility>
 
 #include "base/assign_or_return.h"
@@ -34,6 +36,7 @@ class Connection;
 
 struct HttpServer::State : std::enable_shared_from_this<State> {
   void accept_connection();
+  [[nodiscard]] Connection& choose_evicted_connection() const;
 
   Handler handler;
   std::size_t pending_count = 0;
@@ -47,11 +50,24 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
 
 namespace {
 
+// Returns the client's address, and for IPv6 its /64, all of which one host may use.
+asio::ip::address get_client_network(const tcp::socket& socket) {
+  beast::error_code error;
+  asio::ip::address address = socket.remote_endpoint(error).address();
+  if (address.is_v4() || address.to_v6().is_v4_mapped()) {
+    return address;
+  }
+  auto bytes = address.to_v6().to_bytes();
+  std::fill(bytes.begin() + (bytes.size() / 2), bytes.end(), 0);
+  return asio::ip::address_v6(bytes);
+}
+
 // Owned by its pending operation or by the Responder of its request.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(HttpServer::State& server, tcp::socket socket)
       : server_(server),
+        client_network_(get_client_network(socket)),
         stream_(std::move(socket)),
         position_(server.connections.insert(server.connections.end(), this)) {}
   Connection(const Connection&) = delete;
@@ -72,6 +88,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                    }
                                  });
   }
+
+  [[nodiscard]] const asio::ip::address& get_network() const { return client_network_; }
 
   void close() {
     if (position_) {
@@ -165,6 +183,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   HttpServer::State& server_;
+  asio::ip::address client_network_;
   beast::tcp_stream stream_;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream_;
   std::optional<std::list<Connection*>::iterator> position_;  // nullopt once closed.
@@ -176,6 +195,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 }  // namespace
 
+// The least recently used one of the client that has the most, so that no client locks others out.
+Connection& HttpServer::State::choose_evicted_connection() const {
+  std::map<asio::ip::address, std::size_t> counts;
+  for (const Connection* connection : connections) {
+    ++counts[connection->get_network()];
+  }
+  return **std::ranges::max_element(connections, {}, [&](const Connection* connection) {
+    return counts.at(connection->get_network());
+  });
+}
+
 void HttpServer::State::accept_connection() {
   acceptor.async_accept([this](beast::error_code error, tcp::socket socket) {
     if (error) {
@@ -183,9 +213,8 @@ void HttpServer::State::accept_connection() {
       retry_timer.async_wait([this](beast::error_code) { accept_connection(); });
       return;
     }
-    // Closing the least recently used connection keeps idle clients from locking others out.
     if (connections.size() >= kMaxConnectionCount) {
-      connections.front()->close();
+      choose_evicted_connection().close();
     }
     std::ignore = socket.set_option(tcp::no_delay(true), error);
     std::make_shared<Connection>(*this, std::move(socket))->start();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,8 +63,9 @@ struct GatewaySettings {
   std::filesystem::path nbd_socket;  // Unix socket, without authentication.
   // A symbolic link to it, at a path that is the same on every host.
   std::filesystem::path nbd_socket_link;
-  std::string nbd_address;         // TCP without authentication; loopback only.
-  bool nbd_owner_only = false;     // Admits only the gateway's user and root on nbd_address.
+  std::string nbd_address;  // TCP without authentication; loopback only.
+  // Admits only the gateway's user and root on nbd_address, unless it is false.
+  std::optional<bool> nbd_owner_only;
   std::string nbd_tls_address;     // TCP that requires TLS and a tenant's credential.
   std::string nvme_address;        // NVMe/TCP on loopback, for root and the gateway's user.
   std::uint32_t thread_count = 4;  // At most kMaxShardCount.

@@ -1,15 +1,4 @@
-"""`--rotate-nbd-ca finish` overlooks the certificate of a credential with a pre-shared key.
-
-Promise (docs/deployment.md, Rotating credentials): `--rotate-nbd-ca finish` refuses while a
-credential with an older certificate remains, unless `--force` is given.
-
-What goes wrong: `tenant certificate` also issues a certificate for a credential that has a
-pre-shared key, and the gateways accept it. `finish` does not refuse, and after the restart of the
-gateways that client cannot reconnect.
-
-Cause: `list_certificate_identities` (src/deploy/nbd_rotation.cc) leaves out every credential that
-has a pre-shared key.
-"""
+"""`--rotate-nbd-ca finish` refuses while any credential may have a certificate of the old CA."""
 import re
 
 import nbd
@@ -19,7 +8,6 @@ from harness import require_condition
 from test_deployment import deployment  # noqa: F401
 
 
-@pytest.mark.open_bug("with_pre_shared_key")
 @pytest.mark.parametrize("has_key", [True, False], ids=["with_pre_shared_key", "control"])
 def test_finish_refuses_with_an_old_certificate(deployment, work_directory, has_key):  # noqa: F811
     deployment.start_new_cluster("a", "b", "c", "vm")
@@ -48,3 +36,15 @@ def test_finish_refuses_with_an_old_certificate(deployment, work_directory, has_
     deployment.restart_nodes("vm")
 
     assert try_connect(), f"`finish` exited with {finish.returncode}"
+
+
+def test_finish_refuses_after_a_forced_beginning(deployment):  # noqa: F811
+    deployment.start_new_cluster("a", "b", "c", "vm")
+    deployment.wait_for_servers(3)
+    deployment.run("credential", "create", "vm-1", "--tenant", "default")
+    deployment.apply_inventory("--rotate-nbd-ca", "begin", "--force")
+
+    finish = deployment.run("init", deployment.write_inventory(), "--dir", deployment.directory,
+                            "--rotate-nbd-ca", "finish", check=False)
+
+    assert finish.returncode == 1 and "'vm-1' may be older" in finish.stderr, finish

@@ -1,13 +1,12 @@
 """Credentials and tenant isolation on a gateway that does not reach the config service."""
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import (CONFIG_NODES, HELD_REQUEST_TIMEOUT, IO_TIMEOUT, parse_qemu_arguments,
-                     wait_until)
-from packet_filter import end_partition, list_hosts, start_partition
+from harness import (CONFIG_NODES, HELD_REQUEST_TIMEOUT, IO_TIMEOUT, make_block,
+                     parse_qemu_arguments, require_condition, wait_until)
+from packet_filter import add_filter_rules, end_partition, list_hosts, start_partition
 
 CREDENTIALS_PER_TENANT = 64
 RELAYED_REVOCATION_COUNT = 1024
@@ -121,16 +120,20 @@ def test_revocation_succeeds_while_a_gateway_and_a_server_are_down(cluster):
     assert cluster.try_command("credential", "revoke", "revoked", "--force")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="TCP's retransmission of the revocation races with the write")
+@pytest.mark.open_bug
 def test_no_write_passes_when_a_gateway_returns_after_a_revocation(cluster):
+    """The gateway's requests reach the servers before their revocation reaches it. Dropping only
+    the segments with data that it receives prolongs that moment."""
     machine = start_tls_vm(cluster, "revoked")
-    start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "config", "storage"))
-    time.sleep(1)
+    reader = cluster.connect_client("revoked", "gateway-2")
+    require_condition(reader.read_data(0) == make_block("a"), "the reader fails")
+    [gateway] = list_hosts(cluster, "gateway-1")
+    start_partition([gateway], list_hosts(cluster, "config"))
+    add_filter_rules(*(f"ip saddr {server} ip daddr {gateway} tcp flags & psh == psh drop"
+                       for server in list_hosts(cluster, "storage")))
     cluster.run_command("credential", "revoke", "revoked", "--force")
-    cluster.kill(*CONFIG_NODES)
-    end_partition()
-    assert not machine.try_write("x", 5)
+    machine.start_write("x")
+    assert not wait_until(lambda: reader.read_data(0) == make_block("x"), 5)
 
 
 def test_revocation_succeeds_while_a_gateway_or_a_server_is_down(cluster):

@@ -1,6 +1,6 @@
 # One volume's trims stopped other tenants' trims and every catch-up
 
-**Found by** two independent testers of the store's limits and of clones (models).
+**Found by** independent testers of the system's limits (models).
 
 **How it showed.** Once a clone or a volume with a snapshot had trimmed to the limit, other volumes got `ENOSPC` for trims, a replica that had missed one write
 never caught up, and one block that was lost on every copy stopped all writes and `snapshot delete`.

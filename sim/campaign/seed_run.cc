@@ -50,7 +50,8 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
                    .max_page_entries = random.draw_choice({8U, 0U}),
                    .max_inline_blocks = random.draw_choice({0U, 2U, 8U}),
-                   .blocks_per_deferred_entry = 4};
+                   .blocks_per_deferred_entry = 4,
+                   .discards_free_space = random.draw_chance(0.5)};
   options.lease_duration =
       random.draw_choice<Duration>({options.lease_duration, options.lease_duration, 2s});
   options.forward_after_sync_share = random.draw_choice({0.0, 0.0, 0.5, 1.0, 1.0});

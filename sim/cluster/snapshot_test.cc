@@ -107,5 +107,51 @@ TEST_F(SnapshotScenarioTest, StatusNamesTheVolumeWhoseSnapshotsFillServers) {
   EXPECT_FALSE(find_space_warning().has_value());
 }
 
+// An open bug: the estimate counts later writes, and no server knows which blocks a trim hides.
+TEST_F(SnapshotScenarioTest, ExpectedFailureStatusOmitsASnapshotOfTrimmedBlocks) {
+  start_with_snapshot({.server_count = 3, .rack_count = 3, .capacity_blocks = 150});
+  get_guest().zero({0, kVolumeBlocks * kSectorsPerBlock});
+  workload_->wait_until_idle("trim");
+
+  EXPECT_FALSE(find_space_warning().has_value());
+}
+
+// The parameter is the number of sectors of each trim.
+class TrimLimitTest : public SnapshotScenarioTest,
+                      public testing::WithParamInterface<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(, TrimLimitTest, testing::Values(1, kSectorsPerBlock));
+
+TEST_P(TrimLimitTest, VolumeHealsAfterScatteredTrimsAboveASnapshotAndPowerLosses) {
+  constexpr std::uint64_t kBlockCount = 8000;
+  start_cluster({.server_count = 3,
+                 .rack_count = 3,
+                 .store = {.max_page_entries = 8, .discards_free_space = true}});
+  workload_->create_volume(kBlockCount, {kFirstGateway}, {}, {IoStatus::kNoSpace});
+  workload_->wait_until_idle("volume creation");
+  overwrite_blocks(10);
+  snapshots_.emplace(*cluster_, *workload_).create_snapshots();
+  const std::vector<NodeId> chain = get_chain();
+
+  for (std::uint64_t block = 0; block < kBlockCount; block += 2) {
+    get_guest().zero({block * kSectorsPerBlock, (block * kSectorsPerBlock) + GetParam()});
+    if (block % 100 == 0) {
+      workload_->wait_until_idle("trims");
+    }
+    if (const NodeId server = chain[block / 1000 % chain.size()]; block % 1000 == 500) {
+      cluster_->stop_node(server, StopMode::kPowerLoss);
+    } else if (block % 1000 == 900) {
+      cluster_->start_node(server);
+      check_healing();
+    }
+  }
+  workload_->wait_until_idle("trims");
+
+  EXPECT_EQ(get_guest().get_last_status(), GetParam() == 1 ? IoStatus::kOk : IoStatus::kNoSpace);
+  EXPECT_LT(cluster_->get_node(chain.front()).store->get_space_usage().used_blocks, 100);
+  snapshots_->read_snapshots();
+  snapshots_->delete_snapshots();
+  check_healing();
+}
+
 }  // namespace
 }  // namespace catena::sim

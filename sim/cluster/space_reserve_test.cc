@@ -69,34 +69,56 @@ TEST_F(SpaceReserveTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVol
 
 // A replica whose backfill is paused joins a server that has space for it, and a volume that is
 // already there then takes that space. The parameter tells whether the replica has been a member.
-class OverwrittenCopyTest : public ScenarioTest, public ::testing::WithParamInterface<bool> {};
+class OverwrittenCopyTest : public ScenarioTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  static constexpr std::uint64_t kCapacityBlocks = 1000;
+  static constexpr Interval kCopiedSectors{0, 200 * kSectorsPerBlock};
+
+  // Returns the server of the copy.
+  NodeId pause_copy(bool was_member) {
+    start_cluster({.server_count = 3,
+                   .rack_count = 3,
+                   .capacity_blocks = kCapacityBlocks,
+                   .server_bandwidth = 32 * kKiB});
+    for (int index = 0; index < 2; ++index) {
+      workload_->create_volume(kCapacityBlocks, {kFirstGateway}, {});
+      workload_->wait_until_idle("volume creation");
+    }
+    complete_write(kFirstBlock);
+    NodeId server = get_chain().back();
+    cluster_->stop_node(server, StopMode::kCrash);
+    complete_write(kCopiedSectors);
+    world_.run_for(10s);
+    if (was_member) {
+      cluster_->start_node(server);
+    } else {
+      decommission_server(*cluster_, server);
+      cluster_->add_servers(1, kCapacityBlocks);
+    }
+    server = wait_for_copy(1);
+    execute_admin_request(*cluster_, parse_admin_request("pause_recovery {}")).value();
+    world_.run_for(5s);
+    return server;
+  }
+};
 INSTANTIATE_TEST_SUITE_P(, OverwrittenCopyTest, ::testing::Bool());
 
+// An open bug: only a config leader can drop the member, and it must not use the reserve.
+TEST_P(OverwrittenCopyTest, ExpectedFailureOverwriteWaitsAtTheReserveInAConfigOutage) {
+  pause_copy(GetParam());
+  stop_config_service();
+  get_guest(1).write({0, 790 * kSectorsPerBlock});
+  workload_->wait_until_idle("write beside a paused copy");
+  world_.run_for(2s);
+  get_guest(0).write(kCopiedSectors);
+  world_.run_for(1min);
+  EXPECT_FALSE(get_guest(0).is_idle());
+  start_config_service();
+  workload_->wait_until_idle("writes after the outage");
+}
+
 TEST_P(OverwrittenCopyTest, GuestsOverwritesOfMissingBlocksKeepTheReserve) {
-  constexpr std::uint64_t kCapacityBlocks = 1000;
-  constexpr Interval kCopiedSectors{0, 200 * kSectorsPerBlock};
-  start_cluster({.server_count = 3,
-                 .rack_count = 3,
-                 .capacity_blocks = kCapacityBlocks,
-                 .server_bandwidth = 32 * kKiB});
-  for (int index = 0; index < 2; ++index) {
-    workload_->create_volume(kCapacityBlocks, {kFirstGateway}, {});
-    workload_->wait_until_idle("volume creation");
-  }
-  complete_write(kFirstBlock);
-  NodeId server = get_chain().back();
-  cluster_->stop_node(server, StopMode::kCrash);
-  complete_write(kCopiedSectors);
-  world_.run_for(10s);
-  if (GetParam()) {
-    cluster_->start_node(server);
-  } else {
-    decommission_server(*cluster_, server);
-    cluster_->add_servers(1, kCapacityBlocks);
-  }
-  server = wait_for_copy(1);
-  execute_admin_request(*cluster_, parse_admin_request("pause_recovery {}")).value();
-  world_.run_for(5s);
+  const NodeId server = pause_copy(GetParam());
 
   for (const auto& [index, sectors] :
        {std::pair(1, Interval{0, 790 * kSectorsPerBlock}), std::pair(0, kCopiedSectors)}) {

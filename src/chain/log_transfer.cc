@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/arithmetic.h"
 #include "base/probe.h"
+#include "wire/replica_limits.h"
 
 namespace catena {
 namespace {
@@ -123,9 +125,12 @@ Status LogFetcher::validate_snapshot_table(const SnapshotTable& table) const {
                       revert_index);
   }
   const LayerLayout layout = table.make_layout();
-  const auto new_count = std::ranges::count_if(
-      layout.snapshot_indexes, [&](LogIndex index) { return index > commit_index; });
-  if (kSlotsPerSnapshot * new_count > context_.store.count_free_slots()) {
+  // The slots of the deleted snapshots are free once their layers have merged.
+  const std::uint64_t new_count = subtract_saturating(layout.snapshot_indexes.size(),
+                                                      log_.get_layout().snapshot_indexes.size());
+  if (const SpaceUsage usage = context_.store.get_space_usage();
+      new_count != 0 &&
+      usage.used_slot_count + new_count > add_slot_reserve(usage.max_replica_count)) {
     return make_error(ErrorCode::kNoSpace, "no metadata space for snapshot_count={}", new_count);
   }
   return validate_layout_change(log_.get_layout(), commit_index, layout, prepare_.base_index());

@@ -52,14 +52,17 @@ LogIndex RangeMap::get_version(std::uint64_t block) const {
 
 void load_range_map(Store& store, VolumeId volume, Interval range,
                     Store::Completion<RangeMap> completion, bool verifies_data, const Layer& layer,
-                    RangeMap prefix) {
+                    LogIndex first_version, RangeMap prefix) {
+  IntervalSet versions = layer.versions;
+  versions.remove({0, first_version});
   store.scan(volume,
              {.range = range,
-              .versions = layer.versions,
+              .versions = std::move(versions),
               .include_data = verifies_data,
               .layer_versions = layer.versions,
               .layout_index = layer.layout_index},
-             [&store, volume, range, verifies_data, layer, completion = std::move(completion),
+             [&store, volume, range, verifies_data, layer, first_version,
+              completion = std::move(completion),
               map = std::move(prefix)](const Result<ScanResult>& result) mutable {
                if (!result) {
                  completion(std::unexpected(result.error()));
@@ -70,7 +73,8 @@ void load_range_map(Store& store, VolumeId volume, Interval range,
                  completion(std::move(map));
                } else {
                  load_range_map(store, volume, {result->next_block, range.end},
-                                std::move(completion), verifies_data, layer, std::move(map));
+                                std::move(completion), verifies_data, layer, first_version,
+                                std::move(map));
                }
              });
 }

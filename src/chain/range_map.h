@@ -43,9 +43,9 @@ struct RangeMap {
 
 // Scans until the whole of `range`, which should be small, is examined. Reads data only with
 // `verifies_data`, which turns damaged blocks into lost extents. Fails with kFailedPrecondition
-// once `layer` is outdated.
+// once `layer` is outdated. Omits the blocks with a version below `first_version`.
 void load_range_map(Store& store, VolumeId volume, Interval range,
                     Store::Completion<RangeMap> completion, bool verifies_data = false,
-                    const Layer& layer = {}, RangeMap prefix = {});
+                    const Layer& layer = {}, LogIndex first_version = 0, RangeMap prefix = {});
 
 }  // namespace catena

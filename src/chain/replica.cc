@@ -479,6 +479,10 @@ proto::ReplicaStatus Replica::make_status() {
     reported_damaged_blocks_ = log_->get_damaged_blocks();
     if (!reported_damaged_blocks_.empty()) {
       *status.mutable_damage()->mutable_blocks() = encode_intervals(reported_damaged_blocks_);
+      for (const LayerUsage& layer : context_.store.get_layer_usage(volume_)) {
+        status.mutable_damage()->set_repair_bytes(status.damage().repair_bytes() +
+                                                  (layer.repair_blocks * kBlockSize));
+      }
       for (const auto& [server, has_read_error] : log_->get_repair_sources()) {
         if (has_read_error) {
           status.mutable_damage()->add_unreadable_servers(std::to_underlying(server));

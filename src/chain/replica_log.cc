@@ -391,10 +391,10 @@ void ReplicaLog::store_snapshot_table() {
     metadata_.clear_snapshot_deletions();
     store_metadata();
   }
-  // The scrub has not read the layer that has merged into its current one.
-  if (layout_.get_layer_bounds(scrub_cursor_.version).end >
-      previous.get_layer_bounds(scrub_cursor_.version).end) {
-    scrub_cursor_.next_block = 0;
+  // The scrub has not read the layer that may have merged into its current one.
+  if (scrub_cursor_.next_block != 0) {
+    scrub_cursor_.end_version = std::min<LogIndex>(
+        scrub_cursor_.end_version, previous.get_layer_bounds(scrub_cursor_.version).end);
   }
   if (is_full() && damaged_blocks_.empty()) {
     return;

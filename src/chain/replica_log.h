@@ -29,6 +29,16 @@ struct LayerCursor {
   bool operator==(const LayerCursor&) const = default;
 };
 
+// A scrub has verified the versions below `version`, and below `next_block` also those up to
+// `end_version` within that layer. Both versions stay when layers merge.
+struct ScrubCursor {
+  LogIndex version = kVersionRange.begin;
+  std::uint64_t next_block = 0;
+  LogIndex end_version = kVersionRange.end;
+
+  bool operator==(const ScrubCursor&) const = default;
+};
+
 // The durable state of one replica, mirrored in memory. Each mutation is passed to the store at
 // once, and is durable after the next Store::sync.
 //
@@ -139,8 +149,8 @@ class ReplicaLog {
   void advance_cursor(BackfillCursor cursor, std::uint64_t copied_bytes);
 
   // Where an interrupted scrub resumes. Not durable.
-  [[nodiscard]] LayerCursor get_scrub_cursor() const { return scrub_cursor_; }
-  void set_scrub_cursor(LayerCursor cursor) { scrub_cursor_ = cursor; }
+  [[nodiscard]] ScrubCursor get_scrub_cursor() const { return scrub_cursor_; }
+  void set_scrub_cursor(ScrubCursor cursor) { scrub_cursor_ = cursor; }
   // The grant under which that scrub began.
   [[nodiscard]] std::uint64_t get_scrub_grant_id() const { return scrub_grant_id_; }
   void set_scrub_grant_id(std::uint64_t id) { scrub_grant_id_ = id; }
@@ -185,7 +195,7 @@ class ReplicaLog {
   VolumeId volume_;
   proto::ReplicaMetadata metadata_;
   IntervalSet gaps_;
-  LayerCursor scrub_cursor_;
+  ScrubCursor scrub_cursor_;
   std::uint64_t scrub_grant_id_ = 0;
   IntervalSet damaged_blocks_;
   IntervalSet observed_damaged_blocks_;  // Without the joined ones. Not durable.

@@ -26,15 +26,16 @@ void Scrub::select_remaining_blocks() {
     return;
   }
   select_layer(get_log().get_scrub_cursor());
-  if (get_log().get_scrub_cursor() == LayerCursor()) {
+  if (get_log().get_scrub_cursor() == ScrubCursor()) {
     get_log().set_scrub_grant_id(get_grant().id());
     get_context().store.scrub_metadata(get_log().get_volume());
     get_log().clear_repair_sources();
   }
 }
 
-void Scrub::select_layer(LayerCursor cursor) {
+void Scrub::select_layer(ScrubCursor cursor) {
   layer_ = get_log().get_layer(cursor.version);
+  versions_ = {cursor.version, std::min(cursor.end_version, layer_.get_end_version())};
   if (get_grant().kind() == proto::Grant::SCRUB) {
     remaining_blocks_ = {{cursor.next_block, kMaxVolumeBlockCount}};
   } else if (layer_.is_open() || get_log().may_have_damage(cursor.version)) {
@@ -56,14 +57,15 @@ void Scrub::compare_next_range() {
     restart();
     return;
   }
-  while (remaining_blocks_.empty() && !layer_.is_open()) {
-    select_layer({layer_.get_end_version(), 0});
+  while (remaining_blocks_.empty() && versions_.end != kVersionRange.end) {
+    select_layer({versions_.end, 0});
   }
   if (get_grant().kind() == proto::Grant::SCRUB) {
     get_log().set_scrub_cursor(remaining_blocks_.empty()
-                                   ? LayerCursor()
-                                   : LayerCursor{layer_.get_first_version(),
-                                                 remaining_blocks_.get_intervals().front().begin});
+                                   ? ScrubCursor()
+                                   : ScrubCursor{versions_.begin,
+                                                 remaining_blocks_.get_intervals().front().begin,
+                                                 versions_.end});
     // A new leader does not resume the scrubs of its predecessor, so its grant is for the next one.
     const std::uint64_t min_grant_id = std::max(
         get_grant().id() >> kGrantTermShift << kGrantTermShift, get_grant().min_scrub_grant_id());
@@ -85,22 +87,24 @@ void Scrub::compare_next_range() {
     return;
   }
   const Interval requested = remaining_blocks_.get_intervals().front();
-  fetch({.range = requested,
-         .versions = comparable_versions_,
-         .layer = layer_,
-         .include_data = false},
-        [this, requested](FetchedBlocks fetched) {
-          range_ = {requested.begin, fetched.next_block};
-          remaining_blocks_.remove(range_);
-          RangeMap source_map{std::move(fetched.batch.extents)};
-          std::erase_if(source_map.extents, std::mem_fn(&Extent::has_version_bound));
-          verify_blocks([this, source_map = std::move(source_map)](const RangeMap& local_map) {
-            lost_extents_ = local_map.list_lost_extents();
-            blocks_to_repair_ = select_blocks(lost_extents_, ExtentKind::kLost);
-            add_outdated_blocks(source_map, local_map);
-            blocks_to_repair_.empty() ? compare_next_range() : repair_next_range();
-          });
+  IntervalSet versions = comparable_versions_;
+  if (versions_.begin > layer_.get_first_version()) {
+    versions.remove({0, versions_.begin});
+  }
+  fetch(
+      {.range = requested, .versions = std::move(versions), .layer = layer_, .include_data = false},
+      [this, requested](FetchedBlocks fetched) {
+        range_ = {requested.begin, fetched.next_block};
+        remaining_blocks_.remove(range_);
+        RangeMap source_map{std::move(fetched.batch.extents)};
+        std::erase_if(source_map.extents, std::mem_fn(&Extent::has_version_bound));
+        verify_blocks([this, source_map = std::move(source_map)](const RangeMap& local_map) {
+          lost_extents_ = local_map.list_lost_extents();
+          blocks_to_repair_ = select_blocks(lost_extents_, ExtentKind::kLost);
+          add_outdated_blocks(source_map, local_map);
+          blocks_to_repair_.empty() ? compare_next_range() : repair_next_range();
         });
+      });
 }
 
 // Reads the blocks in `range_`, and updates the replica's damaged blocks with the result.
@@ -115,14 +119,16 @@ void Scrub::verify_blocks(std::move_only_function<void(const RangeMap&)> callbac
       return;
     }
     const IntervalSet damaged_blocks = select_blocks(map->extents, ExtentKind::kLost);
-    IntervalSet intact_blocks{range_};
+    IntervalSet intact_blocks = versions_.begin > layer_.get_first_version()
+                                    ? map->get_allocated_blocks()
+                                    : IntervalSet{range_};
     intact_blocks.remove_all(damaged_blocks);
     get_log().remove_damaged_blocks(layer_.get_first_version(), intact_blocks);
     record_damage(get_context(), get_log(), layer_.get_first_version(), damaged_blocks);
     callback(*map);
   };
   load_range_map(get_context().store, get_log().get_volume(), range_,
-                 get_lifetime().guard(std::move(handle_map)), true, layer_);
+                 get_lifetime().guard(std::move(handle_map)), true, layer_, versions_.begin);
 }
 
 void Scrub::add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map) {

@@ -9,7 +9,8 @@ namespace catena {
 // replaces what is damaged or outdated. The source paces the work as if it sent the blocks. Blocks
 // that the source cannot supply remain among the replica's damaged blocks, and the scrub continues.
 //
-// It visits the layers from the oldest on. A later grant resumes an interrupted scrub. Under a
+// It visits the layers from the oldest on, and of a merged one only the versions that it has not
+// verified yet. A later grant resumes an interrupted scrub. Under a
 // REPAIR grant it visits only those damaged blocks.
 class Scrub final : public GrantedTask {
  public:
@@ -21,7 +22,7 @@ class Scrub final : public GrantedTask {
   void handle_end() override;
   void handle_reserve_reached() override;
   void select_remaining_blocks();
-  void select_layer(LayerCursor cursor);
+  void select_layer(ScrubCursor cursor);
   void compare_next_range();
   void verify_blocks(std::move_only_function<void(const RangeMap&)> callback);
   void add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map);
@@ -31,6 +32,7 @@ class Scrub final : public GrantedTask {
   [[nodiscard]] bool is_source_behind(LogIndex source_commit_index) const;
 
   Layer layer_;
+  Interval versions_ = kVersionRange;  // See ScrubCursor. Only the lower bound selects blocks.
   IntervalSet remaining_blocks_;       // Of `layer_`.
   std::uint64_t damage_sequence_ = 0;  // The replica's, unless others changed it.
   IntervalSet comparable_versions_;    // What this replica covered before the source was asked.

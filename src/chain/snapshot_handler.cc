@@ -97,7 +97,8 @@ bool SnapshotHandler::should_forget_revert(const proto::SnapshotRequest& request
   if (!request.change().has_revert_id() || !request.may_forget_revert()) {
     return false;
   }
-  const Status status = log_.get_snapshot_table().validate_change(request.change());
+  const Status status =
+      log_.get_snapshot_table().validate_change(request.change(), kMaxKnownRevertCount);
   return !status && status.error().code == ErrorCode::kUnavailable;
 }
 
@@ -105,7 +106,9 @@ Status SnapshotHandler::validate_request(const proto::SnapshotRequest& request) 
   if (!request.has_change()) {
     return {};
   }
-  CATENA_RETURN_IF_ERROR(log_.get_snapshot_table().validate_change(request.change()));
+  CATENA_RETURN_IF_ERROR(log_.get_snapshot_table().validate_change(
+      request.change(),
+      context_.is_format_4_enabled() ? kMaxDiscardedIntervalCount : kMaxKnownRevertCount));
   if (request.change().has_create()) {
     return validate_space();
   }
@@ -120,7 +123,7 @@ Status SnapshotHandler::validate_space() const {
     return make_error(ErrorCode::kNoSpace, "a server of the volume has less than {}% free space",
                       kMinFreePercent);
   }
-  if (context_.store.count_free_slots() < kSlotsPerSnapshot) {
+  if (context_.store.count_free_slots() == 0) {
     return make_error(ErrorCode::kNoSpace, "{} has no metadata space for another snapshot",
                       context_.self);
   }

@@ -88,7 +88,7 @@ bool SnapshotTable::has_parent(LogIndex view_index) const {
   return snapshot == nullptr ? table_.has_parent() : snapshot->has_parent();
 }
 
-Status SnapshotTable::validate_change(const Change& change) const {
+Status SnapshotTable::validate_change(const Change& change, std::size_t max_revert_count) const {
   if (change.table_index() != table_.index()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "change expects table_index={}, but the snapshots changed at index={}",
@@ -103,7 +103,7 @@ Status SnapshotTable::validate_change(const Change& change) const {
       return find_by_id(id) == nullptr ? describe_missing_snapshot(id) : Status();
     }
     case Change::kRevertId:
-      return validate_revert(change.revert_id());
+      return validate_revert(change.revert_id(), max_revert_count);
     case Change::kDetachParent:
     case Change::kForgetDiscardedVersions:
       return {};
@@ -131,7 +131,7 @@ Status SnapshotTable::validate_creation(const proto::Snapshot& snapshot) const {
   return {};
 }
 
-Status SnapshotTable::validate_revert(SnapshotId id) const {
+Status SnapshotTable::validate_revert(SnapshotId id, std::size_t max_revert_count) const {
   const proto::Snapshot* target = find_by_id(id);
   if (target == nullptr) {
     return describe_missing_snapshot(id);
@@ -147,10 +147,10 @@ Status SnapshotTable::validate_revert(SnapshotId id) const {
   const auto kept_count = std::ranges::count_if(
       table_.discarded_versions(),
       [&](const proto::IndexInterval& interval) { return interval.begin() < target->index(); });
-  if (std::cmp_greater_equal(kept_count, kMaxDiscardedIntervalCount)) {
+  if (std::cmp_greater_equal(kept_count, max_revert_count)) {
     return make_error(ErrorCode::kUnavailable,
                       "volume has the maximum of {} reverts that a replica may have missed",
-                      kMaxDiscardedIntervalCount);
+                      max_revert_count);
   }
   return {};
 }

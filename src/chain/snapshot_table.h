@@ -11,8 +11,9 @@ namespace catena {
 
 using SnapshotId = TaggedInteger<struct SnapshotIdTag>;
 
-// Of Store::count_free_slots: one for the snapshot, and one for the map of the layer above it.
-inline constexpr std::uint64_t kSlotsPerSnapshot = 2;
+// A table keeps at most this many reverts that every replica knows. The rest of
+// kMaxDiscardedIntervalCount is for those that a replica misses, and needs format 4.
+inline constexpr std::size_t kMaxKnownRevertCount = 16;
 
 // The snapshots of a volume. It is a function of the log, so every member computes the same table,
 // and it is stored with Store::commit_layout. Performs no I/O and reads no clock.
@@ -36,14 +37,16 @@ class SnapshotTable {
   [[nodiscard]] bool has_parent(LogIndex view_index) const;
 
   // Returns why `change` would have no effect. The head appends it only after a success.
-  [[nodiscard]] Status validate_change(const proto::SnapshotChange& change) const;
+  [[nodiscard]] Status validate_change(
+      const proto::SnapshotChange& change,
+      std::size_t max_revert_count = kMaxDiscardedIntervalCount) const;
   // Applies the committed record at `index`, which is above that of the table. Returns like
   // validate_change, and changes nothing after an error.
   Status apply_change(LogIndex index, const proto::SnapshotChange& change);
 
  private:
   [[nodiscard]] Status validate_creation(const proto::Snapshot& snapshot) const;
-  [[nodiscard]] Status validate_revert(SnapshotId id) const;
+  [[nodiscard]] Status validate_revert(SnapshotId id, std::size_t max_revert_count) const;
   void revert_to_snapshot(LogIndex index, const proto::Snapshot& target);
 
   proto::SnapshotTable table_;

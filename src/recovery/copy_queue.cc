@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "base/units.h"
 #include "recovery/damage.h"
 #include "wire/grant.h"
 
@@ -36,6 +37,7 @@ constexpr std::uint32_t kMaxFailureCount = 4;
 constexpr Duration kFailedReplicaExclusion = 30s;
 constexpr Duration kRefusalDuration = 10s;
 constexpr std::uint64_t kScrubShareDivisor = 10;
+constexpr Duration kMinScrubTimeout = 1h;  // An interval of seconds asks for a continuous scrub.
 // Tenants may allocate this fraction of a server between the placement of a new copy and its grant
 // without making the server refuse the copy.
 constexpr std::uint64_t kGrowthDivisor = 200;
@@ -112,9 +114,27 @@ void CopyQueue::add_backfill(const Volume& volume, const Replica& destination) {
 
 void CopyQueue::add_scrub(const Volume& volume) {
   for (const Replica& replica : volume.replicas) {
-    due_scrubs_.insert({volume.id, replica.server, proto::Grant::SCRUB});
+    const Key key{volume.id, replica.server, proto::Grant::SCRUB};
+    due_scrubs_.insert(key);
+    scrub_due_times_.try_emplace(key, zone_.now);
   }
   queue_due_scrubs(volume.id);
+}
+
+std::optional<Advice> CopyQueue::find_overdue_scrub() const {
+  const Duration timeout = std::max(zone_.settings.scrub_interval, kMinScrubTimeout);
+  for (const auto& [key, due_time] : scrub_due_times_) {
+    const Volume* volume = zone_.find_volume(key.volume_id);
+    if (zone_.now > due_time + timeout && zone_.settings.scrub_interval != 0s &&
+        volume != nullptr && volume->is_healthy) {
+      return Advice{
+          key.volume_id,
+          fmt::format("its scrub on {} has not finished within {}",
+                      zone_.get_server(key.destination).view.id, format_duration(timeout)),
+          zone_.settings.is_paused ? "catena recovery resume" : ""};
+    }
+  }
+  return std::nullopt;
 }
 
 void CopyQueue::add_verification(const Volume& volume, const Replica& member) {
@@ -131,6 +151,12 @@ void CopyQueue::add_verification(const Volume& volume, const Replica& member) {
 
 void CopyQueue::queue_due_scrubs(VolumeId volume_id) {
   const Volume* volume = zone_.find_volume(volume_id);
+  for (auto entry = scrub_due_times_.lower_bound({volume_id});
+       entry != scrub_due_times_.end() && entry->first.volume_id == volume_id;) {
+    const bool has_replica =
+        volume != nullptr && volume->find_replica(entry->first.destination) != nullptr;
+    entry = has_replica ? std::next(entry) : scrub_due_times_.erase(entry);
+  }
   auto key = due_scrubs_.lower_bound({volume_id});
   while (key != due_scrubs_.end() && key->volume_id == volume_id) {
     const Replica* replica = volume != nullptr ? volume->find_replica(key->destination) : nullptr;
@@ -237,6 +263,9 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   // The destination never resumes a grant that it has ended. It finishes after the last reply.
   const bool is_finished = report.state() == proto::GrantReport::FINISHED;
   grant.has_destination_stopped = true;
+  if (is_finished) {
+    scrub_due_times_.erase(key);
+  }
   if (grant.is_cancelled) {
     if (is_finished || grant.has_source_stopped) {
       release_grant(report.id());
@@ -444,9 +473,11 @@ void CopyQueue::preempt_grants() {
     return;
   }
   next_preemption_time_ = zone_.now + kGrantDuration + kRenewalInterval;
+  // Small periodic scrubs recur for ever, so they would keep a large one from finishing.
   const auto is_outranked = [&](const Copy& running, const Copy& waiting) {
     return waiting.priority.urgency < running.priority.urgency ||
            (waiting.priority.urgency == running.priority.urgency &&
+            waiting.priority.urgency != kScrubUrgency &&
             waiting.expected_bytes < running.expected_bytes / kPreemptionSizeRatio);
   };
   std::vector<std::uint64_t> long_grant_ids = list_long_grants();

@@ -63,6 +63,9 @@ class CopyQueue {
   [[nodiscard]] std::uint64_t get_backlog_bytes(Urgency urgency) const;
   [[nodiscard]] std::size_t get_scrub_count() const { return scrub_count_; }
 
+  // Returns a periodic scrub of a healthy volume that has been due for a whole interval.
+  [[nodiscard]] std::optional<Advice> find_overdue_scrub() const;
+
   // Returns the source and the rate of a running backfill.
   [[nodiscard]] std::optional<std::pair<ServerIndex, std::uint64_t>> find_grant(
       VolumeId volume_id, ServerIndex destination) const;
@@ -149,6 +152,7 @@ class CopyQueue {
   absl::btree_set<WaitingEntry> waiting_;
   // They wait for their replica outside copies_, whose number of scrubs is limited.
   absl::btree_set<Key> due_scrubs_;
+  absl::btree_map<Key, TimePoint> scrub_due_times_;  // Of the unfinished periodic scrubs.
   absl::btree_map<std::uint64_t, Grant> grants_;
   absl::btree_multimap<std::uint64_t, Route> idle_routes_;  // By IdleBandwidth::id.
   std::vector<proto::Grant> messages_;

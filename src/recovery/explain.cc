@@ -76,10 +76,12 @@ std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const Co
     return "the volume needs a copy, but recovery is paused; run `catena recovery resume`";
   }
   if (const auto blocked = blocked_volumes.find(id); blocked != blocked_volumes.end()) {
+    const std::uint64_t slot_count = volume->count_missing_slots(nullptr);
     return fmt::format(
-        "no other server has {} free above the {}% floor for a new copy{}; run `catena server add` "
-        "or delete volumes",
+        "no other server has {} free above the {}% floor{} for a new copy{}; run `catena server "
+        "add` or delete volumes",
         format_size(blocked->second), kNewCopyFloorPercent,
+        slot_count > 1 ? fmt::format(" and {} replica slots", slot_count) : "",
         hold_down.is_correlated() ? ", within half of the zone's headroom" : "");
   }
   if (!plan.backfills.empty()) {

@@ -137,6 +137,11 @@ bool Placement::is_admissible(const Server& server, const PlacementRequest& requ
   }
   const Replica* replica =
       request.volume != nullptr ? request.volume->find_replica(server.index) : nullptr;
+  // Only a volume that lacks a copy may use the reserve of slots.
+  if (request.volume != nullptr && !server.has_slots(request.volume->count_missing_slots(replica),
+                                                     request.volume->copy_count < kCopyCount)) {
+    return false;
+  }
   if (replica == nullptr) {
     return server.has_replica_slot();
   }
@@ -193,6 +198,12 @@ Placement::Cost Placement::get_cost(const Server& server, const PlacementRequest
   // An added server is the emptiest for long, and new volumes are often the busiest. The cost
   // yields only to the avoidance of servers that are nearly full.
   if (request.volume == nullptr && zone_.exceeds_recent_share(server)) {
+    load += kMemberRatioCost + kHighUsage;
+  }
+  // A server that uses its reserve of slots refuses the snapshots of all its volumes.
+  if (request.volume != nullptr &&
+      !server.has_slots(
+          request.volume->count_missing_slots(request.volume->find_replica(server.index)), false)) {
     load += kMemberRatioCost + kHighUsage;
   }
   for (const ServerIndex index : request.peers) {

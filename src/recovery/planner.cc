@@ -71,7 +71,8 @@ bool is_available_holder(const Zone& zone, const Replica& replica) {
 // Whether `replica` is retained and its server can take part in a chain change.
 bool can_take_writes(const Zone& zone, const Volume& volume, const Replica& replica) {
   return is_present_holder(zone, replica) && !zone.is_at_gap_limit(volume, replica) &&
-         !volume.is_preserved(replica);
+         !volume.is_preserved(replica) &&
+         zone.get_server(replica.server).has_slots(volume.count_missing_slots(&replica), true);
 }
 
 bool is_joinable(const Zone& zone, const Volume& volume, const Replica& replica) {

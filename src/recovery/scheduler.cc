@@ -583,6 +583,10 @@ std::vector<Advice> RecoveryScheduler::list_space_problems(std::size_t max_count
   return recovery::list_space_problems(implementation_->zone, max_count);
 }
 
+std::optional<Advice> RecoveryScheduler::find_overdue_scrub() const {
+  return implementation_->copies.find_overdue_scrub();
+}
+
 std::vector<VolumeId> RecoveryScheduler::list_damaged_volumes() const {
   return {implementation_->damaged_volumes.begin(), implementation_->damaged_volumes.end()};
 }

@@ -122,6 +122,7 @@ class RecoveryScheduler {
   [[nodiscard]] std::optional<Advice> find_space_problem(VolumeId volume_id) const;
   // Returns the volumes that outgrow the servers, and the full servers.
   [[nodiscard]] std::vector<Advice> list_space_problems(std::size_t max_count) const;
+  [[nodiscard]] std::optional<Advice> find_overdue_scrub() const;
   // Returns the volumes of which a replica has reported damaged blocks, and possibly a few more.
   [[nodiscard]] std::vector<VolumeId> list_damaged_volumes() const;
   [[nodiscard]] VolumeDamage describe_damage(VolumeId volume_id) const;

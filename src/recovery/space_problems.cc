@@ -112,6 +112,15 @@ std::vector<Advice> list_space_problems(const Zone& zone, std::size_t max_count)
   for (const Server* server : full_servers) {
     problems.push_back(describe_full_server(zone, *server));
   }
+  for (const Server& server : zone.get_servers()) {
+    if (server.is_up() && !server.has_slots(1, false)) {
+      problems.push_back(
+          {.reason = fmt::format("{} has used its {} replica slots, so it takes no new volume and "
+                                 "no snapshot; delete some, or add a server",
+                                 server.view.id, server.view.slot_count),
+           .command = "catena server add"});
+    }
+  }
   problems.resize(std::min(problems.size(), max_count));
   return problems;
 }

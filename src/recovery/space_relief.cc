@@ -83,7 +83,8 @@ SpaceRelief::Forecast SpaceRelief::make_forecast(const Server& server) {
     added_bytes += growth_bytes;
     if (growth_bytes >= kBlockSize) {
       growth_rate += replica.growth.get_rate(zone_.now);
-      unallocated_bytes += static_cast<double>(volume.size_bytes) - bytes - growth_bytes;
+      unallocated_bytes +=
+          static_cast<double>(volume.get_max_bytes(replica)) - bytes - growth_bytes;
     }
     if (!replica.is_moving_for_space() && volume.is_full(replica) && zone_.is_present(replica) &&
         zone_.now >= volume.next_new_copy_time) {

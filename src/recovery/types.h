@@ -38,6 +38,8 @@ struct ServerView {
   std::uint64_t reserved_bytes = 0;  // See proto::SpaceStatus for this and the next.
   std::uint64_t pending_bytes = 0;
   std::uint64_t max_replica_count = 0;  // That its store can hold; 0 if unknown.
+  std::uint64_t slot_count = 0;         // For replicas and snapshots; 0 if unknown.
+  std::uint64_t used_slot_count = 0;
   // Registered with this leader and sending heartbeats. The scheduler times the hold-down from the
   // call that first reports false.
   bool is_reachable = false;

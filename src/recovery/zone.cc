@@ -37,13 +37,17 @@ void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
   replica.used_bytes = status.used_bytes();
   replica.written_bytes = status.written_bytes();
   replica.missing_bytes = status.missing_bytes();
+  replica.snapshot_bytes = status.snapshots().snapshot_bytes();
+  replica.snapshot_count =
+      status.snapshots().snapshot_count() + status.snapshots().hidden_ids_size();
   replica.gaps = {};
   for (const proto::IndexInterval& gap : status.gaps()) {
     replica.gaps.add({gap.begin(), gap.end()});
   }
   replica.damage.reset();
   if (status.has_damage()) {
-    ReplicaDamage damage{decode_intervals(status.damage().blocks())};
+    ReplicaDamage damage{.blocks = decode_intervals(status.damage().blocks()),
+                         .repair_bytes = status.damage().repair_bytes()};
     for (const std::uint32_t server : status.damage().asked_servers()) {
       damage.asked_servers.push_back(NodeId{server});
     }
@@ -88,10 +92,17 @@ std::uint8_t Volume::get_urgency(std::size_t copies) const {
 }
 
 double Volume::get_growth_bytes(const Replica& replica, TimePoint now) const {
-  return replica.is_member()
-             ? std::min(replica.growth.get_rate(now) * to_seconds(kGrowthHorizon),
-                        static_cast<double>(subtract_saturating(size_bytes, replica.used_bytes)))
-             : 0;
+  return replica.is_member() ? std::min(replica.growth.get_rate(now) * to_seconds(kGrowthHorizon),
+                                        static_cast<double>(subtract_saturating(
+                                            get_max_bytes(replica), replica.used_bytes)))
+                             : 0;
+}
+
+std::uint64_t Volume::count_missing_slots(const Replica* replica) const {
+  const auto* newest = std::ranges::max_element(replicas, {}, &Replica::commit_index);
+  const std::uint64_t snapshot_count = newest == replicas.end() ? 0 : newest->snapshot_count;
+  return replica == nullptr ? 1 + snapshot_count
+                            : subtract_saturating(snapshot_count, replica->snapshot_count);
 }
 
 std::uint64_t Volume::get_remaining_bytes(const Replica& replica) const {

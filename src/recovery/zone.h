@@ -72,6 +72,11 @@ struct Server {
   [[nodiscard]] bool has_replica_slot() const {
     return view.max_replica_count == 0 || volumes.size() < view.max_replica_count;
   }
+  [[nodiscard]] bool has_slots(std::uint64_t count, bool may_use_reserve) const {
+    return view.slot_count == 0 || count == 0 ||
+           view.used_slot_count + count <=
+               (may_use_reserve ? add_slot_reserve(view.slot_count) : view.slot_count);
+  }
   [[nodiscard]] std::uint64_t get_floor_bytes(std::uint64_t floor_percent) const {
     return ((view.capacity_bytes * floor_percent) + 99) / 100;
   }
@@ -101,6 +106,7 @@ struct ReplicaDamage {
   IntervalSet blocks;
   std::vector<NodeId> asked_servers;
   std::vector<NodeId> unreadable_servers;
+  std::uint64_t repair_bytes = 0;
 };
 
 enum class MoveKind : std::uint8_t {
@@ -141,6 +147,8 @@ struct Replica {
   std::uint64_t used_bytes = 0;
   std::uint64_t written_bytes = 0;
   std::uint64_t missing_bytes = 0;
+  std::uint64_t snapshot_bytes = 0;  // The part of used_bytes that no overwrite replaces.
+  std::uint32_t snapshot_count = 0;  // With the hidden ones.
   IntervalSet gaps;
   std::shared_ptr<const ReplicaDamage> damage;  // Null if none is known.
 
@@ -238,6 +246,12 @@ struct Volume {
   [[nodiscard]] bool is_moving_for_space() const {
     return std::ranges::any_of(replicas, &Replica::is_moving_for_space);
   }
+  // Returns the most that `replica` can use until the next snapshot.
+  [[nodiscard]] std::uint64_t get_max_bytes(const Replica& replica) const {
+    return size_bytes + replica.snapshot_bytes;
+  }
+  // Returns how many slots `replica`, which is null for a new one, takes when it joins.
+  [[nodiscard]] std::uint64_t count_missing_slots(const Replica* replica) const;
   // Returns what tenants are expected to allocate on `replica` within kGrowthHorizon.
   [[nodiscard]] double get_growth_bytes(const Replica& replica, TimePoint now) const;
   [[nodiscard]] bool is_active(const Replica& replica) const {
@@ -245,7 +259,8 @@ struct Volume {
   }
   // Returns the space that `replica` needs in order to become full.
   [[nodiscard]] std::uint64_t get_allocation_bytes(const Replica& replica) const {
-    const std::uint64_t bytes = subtract_saturating(used_bytes, replica.used_bytes);
+    const std::uint64_t bytes = subtract_saturating(
+        used_bytes, replica.used_bytes + (replica.damage ? replica.damage->repair_bytes : 0));
     // Without a full member, used_bytes may be that of a holder that has missed a trim.
     return copy_count == 0 && is_active(replica) ? std::min(bytes, replica.missing_bytes) : bytes;
   }

@@ -532,6 +532,8 @@ proto::SpaceStatus ReplicaTable::make_space_status() const {
   status.set_max_replica_count(
       std::min({usage.max_replica_count - 1,
                 stored_volumes_.size() + context_.store.count_free_slots(), kMaxReplicaCount}));
+  status.set_slot_count(usage.max_replica_count);
+  status.set_used_slot_count(usage.used_slot_count);
   status.set_reserved_bytes(context_.ledger.get_recovery_reservations() * kBlockSize);
   status.set_pending_bytes(context_.ledger.get_pending_blocks() * kBlockSize);
   status.set_is_credit_scarce(context_.ledger.is_credit_scarce());

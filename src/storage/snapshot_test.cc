@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "chain/snapshot_table.h"
 #include "storage/testing/scripted_chain.h"
 #include "wire/codec.h"
 
@@ -419,16 +420,65 @@ TEST_F(SnapshotTest, ReplicaThatMissedAForgottenRevertIsCopiedAnew) {
   create_snapshot(1);
   write_blocks("xxx");
   chain_.change_chain({0, 1});
-  for (std::uint64_t id = 1; id <= kMaxDiscardedIntervalCount; ++id) {
+  for (std::uint64_t id = 1; id <= kMaxKnownRevertCount; ++id) {
     ASSERT_EQ(force_revert(id), "");
     create_snapshot(id + 1);
   }
-  EXPECT_THAT(force_revert(kMaxDiscardedIntervalCount + 1), HasSubstr("maximum of 16 reverts"));
-  ASSERT_EQ(force_revert(kMaxDiscardedIntervalCount + 1, true), "");
+  EXPECT_THAT(force_revert(kMaxKnownRevertCount + 1), HasSubstr("maximum of 16 reverts"));
+  ASSERT_EQ(force_revert(kMaxKnownRevertCount + 1, true), "");
   chain_.change_chain({0, 1, 2});
 
   EXPECT_EQ(run_grant(2), 2);
   EXPECT_EQ(read_blocks(2, kLiveId), "aa..");
+}
+
+TEST_F(SnapshotTest, ReplicaMayMiss16RevertsAfterAnyNumberThatItKnows) {
+  chain_.enable_format_4();
+  chain_.change_chain({0, 1, 2});
+  chain_.acquire_volume();
+  write_blocks("aa");
+  std::uint64_t id = 1;
+  const auto revert_write = [&](bool may_forget_revert) {
+    create_snapshot(++id);
+    write_blocks("xxx");
+    return force_revert(id, may_forget_revert);
+  };
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(revert_write(true), "");
+  }
+
+  chain_.change_chain({0, 1});
+  for (int count = 0; count < 16; ++count) {
+    ASSERT_EQ(revert_write(false), "");
+  }
+  EXPECT_THAT(revert_write(false), HasSubstr("maximum of 32 reverts"));
+  chain_.change_chain({0, 1, 2});
+
+  EXPECT_EQ(run_grant(2), 3);  // The write that was not reverted.
+  EXPECT_EQ(read_blocks(2, id), "aa..");
+  EXPECT_EQ(force_revert(id, true), "");
+}
+
+// The second grant has the bandwidth for the rest of the scrub, but not for all of it.
+TEST_F(SnapshotTest, ScrubKeepsItsProgressAndVerifiesTheLayerThatMergesIntoItsOwn) {
+  start_chain();
+  write_blocks(std::string(400, 'a'));
+  create_snapshot(1);
+  write_blocks("b");
+  create_snapshot(2);
+  chain_.get_world().run_for(1s);
+  const auto run_scrub = [this] {
+    return chain_.run_grant(1, 2, 256 * kKiB, 5s, proto::Grant::SCRUB);
+  };
+  ASSERT_NE(run_scrub().state(), proto::GrantReport::FINISHED);
+  chain_.corrupt_block(2, 'b');
+
+  ASSERT_EQ(delete_snapshot(1), "");
+  chain_.get_world().run_for(1s);
+
+  const proto::GrantReport report = run_scrub();
+  EXPECT_EQ(report.state(), proto::GrantReport::FINISHED);
+  EXPECT_EQ(report.copied_bytes(), kBlockSize);
 }
 
 TEST_F(SnapshotTest, OverwriteLeavesTheDamageOfASnapshotToItsRepair) {

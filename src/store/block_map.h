@@ -110,6 +110,7 @@ struct BlockMap {
   std::uint64_t written_end = 0;  // No page holds a write or trim from this block on.
   TombstoneMerging tombstone_merging = TombstoneMerging::kNone;
   bool is_removed = false;
+  bool has_replayed_loss = false;  // See RepairSpace::add_released_blocks.
   RepairSpace repair_space;  // Changed through MapUpdater::update_repair_space.
 
   // State of the MapUpdater.

@@ -79,8 +79,11 @@ class CrashRun {
       : has_small_page_area_(has_small_page_area),
         random_(seed),
         harness_(make_geometry(),
-                 {1 + draw(12), static_cast<std::uint32_t>(8 + draw(24)), draw(3) * draw(8),
-                  static_cast<std::uint32_t>(2U << (seed % 4))},
+                 {.map_cache_pages = 1 + draw(12),
+                  .max_page_entries = static_cast<std::uint32_t>(8 + draw(24)),
+                  .max_inline_blocks = draw(3) * draw(8),
+                  .blocks_per_deferred_entry = 2U << (seed % 4),
+                  .discards_free_space = seed % 3 == 0},
                  seed) {}
 
   void run() {
@@ -444,7 +447,7 @@ TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
 }
 
 TEST(StoreCrashTest, RecoversWithMapPagesInTheDataArea) {
-  run_crash_seeds(true, {"store.data_block_borrowed"});
+  run_crash_seeds(true, {"store.data_block_borrowed", "store.discard"});
 }
 
 }  // namespace

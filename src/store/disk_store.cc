@@ -243,6 +243,7 @@ SpaceUsage DiskStore::get_space_usage() const {
           .used_blocks = used_blocks + reserved_blocks,
           .uncommitted_blocks = state_->replicas.get_uncommitted_blocks() + waiting_blocks_,
           .max_replica_count = geometry.max_replica_count,
+          .used_slot_count = count_used_slots(),
           .record_bytes = state_->replicas.get_record_bytes() + waiting_record_bytes_,
           .max_record_bytes = geometry.get_max_record_bytes()};
 }
@@ -265,16 +266,21 @@ std::vector<LayerUsage> DiskStore::get_layer_usage(VolumeId volume) const {
     for (const LogIndex view_index : replica->layers->get_layout().list_views()) {
       const MapSpan maps = replica->layers->get_layer(view_index).maps;
       usage.push_back({view_index, estimate_live_blocks(maps), maps.size() > 1});
+      for (const auto& map : maps) {
+        usage.back().repair_blocks += map->repair_space.count_held_blocks();
+      }
     }
   }
   return usage;
 }
 
 std::uint64_t DiskStore::count_free_slots() const {
-  const std::uint64_t limit = state_->superblock.geometry.max_replica_count;
-  return subtract_saturating(limit,
-                             std::max(state_->replicas.get_slot_count() + waiting_replicas_.size(),
-                                      state_->replicas.get_state_size() / kStateSizePerReplica));
+  return subtract_saturating(state_->superblock.geometry.max_replica_count, count_used_slots());
+}
+
+std::uint64_t DiskStore::count_used_slots() const {
+  return std::max(state_->replicas.get_slot_count() + waiting_replicas_.size(),
+                  state_->replicas.get_state_size() / kStateSizePerReplica);
 }
 
 bool DiskStore::has_map_space(VolumeId volume, MapDemand demand) const {

@@ -102,6 +102,7 @@ class DiskStore final : public Store {
   void run_backlog();
   void notify_listener();
   [[nodiscard]] std::uint64_t get_occupied_blocks() const;
+  [[nodiscard]] std::uint64_t count_used_slots() const;
 
   [[nodiscard]] bool has_free_space(const Demand& demand) const;
   template <typename Function>

@@ -99,7 +99,8 @@ class LayerRun {
             .max_page_entries = static_cast<std::uint32_t>(8 + draw(24)),
             .max_inline_blocks = draw(3) * draw(8),
             .blocks_per_deferred_entry = 2U << draw(4),
-            .layer_index_bytes = draw_element(std::array{0, 100, 5000, 100'000, 100'000})};
+            .layer_index_bytes = draw_element(std::array{0, 100, 5000, 100'000, 100'000}),
+            .discards_free_space = draw(2) == 0};
   }
 
   Interval draw_range(std::uint64_t max_length) {
@@ -637,7 +638,7 @@ TEST(LayerCrashTest, EveryViewEqualsTheLogAndDeletionFreesExactly) {
                   {"store.entries_moved", "store.layer_merged", "store.layer_discarded",
                    "store.upper_entry_erased", "store.index_rebuilt", "store.index_without_memory",
                    "store.checkpoint", "store.checkpoint_increment", "store.torn_data",
-                   "store.deferred_merge", "store.tombstones_compacted",
+                   "store.deferred_merge", "store.discard", "store.tombstones_compacted",
                    "test.outdated_batch_refused", "test.snapshot_deleted_during_read"});
 }
 

@@ -18,7 +18,7 @@ inline constexpr LogIndex kLiveView = std::numeric_limits<std::uint64_t>::max() 
 inline constexpr Interval kVersionRange{1, kLiveView + 1};
 
 inline constexpr std::size_t kMaxSnapshotCount = 128;
-inline constexpr std::size_t kMaxDiscardedIntervalCount = 16;
+inline constexpr std::size_t kMaxDiscardedIntervalCount = 32;
 
 // Divides the versions of a replica into layers. A layer ends with the index of a snapshot, and the
 // last one, which is open, with kLiveView. The layout is a function of the log.

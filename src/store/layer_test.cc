@@ -343,6 +343,29 @@ TEST_F(LayerTest, RepairOfAMergingLayerUsesTheSpaceOfEachDamagedPage) {
               FailsWith(ErrorCode::kNoSpace, "install needs 1 blocks"));
 }
 
+TEST_F(LayerTest, DamagedPageThatIsNewerThanTheCheckpointKeepsItsSpaceAcrossARestart) {
+  options.map_cache_pages = 1;
+  write({0, 10});
+  store->set_metadata(2, "");
+  write({0, 1}, 2);
+  force_checkpoint();
+  ASSERT_TRUE(restart());
+  write({10, 20});
+  wait_until_idle();
+  for (int count = 0; count < 3; ++count) {  // Evicts the new page.
+    ASSERT_TRUE(read(2, {0, 1}));
+  }
+  image.flip_bit(
+      image.list_written_offsets({geometry.get_page_offset(), geometry.get_data_offset()}).back());
+  ASSERT_EQ(read(kVolume, {0, 1})->damaged_blocks.size(), 1);
+  ASSERT_TRUE(restart());
+
+  store->set_damaged_block_count(kVolume, 20);
+
+  EXPECT_EQ(store->get_layer_usage(kVolume).front().repair_blocks, 20);
+  EXPECT_TRUE(install(kVolume, make_batch({0, 20, 2}, {{1, 5}}), 0));
+}
+
 // The source has lost blocks 0 and 1 of the lower layer, which this replica holds. It has no later
 // write of the first, and may lack one of the second.
 TEST_F(LayerTest, RepairExposesAnIntactBlockBelowALostPageOfADeletedSnapshot) {

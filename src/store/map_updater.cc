@@ -254,6 +254,7 @@ void MapUpdater::replace_in_overlay(BlockMap& map, const MapEntry& entry) {
                                       --map.used_blocks;
                                       --map.overlay_data_count;
                                       --overlay_data_count_;
+                                      keep_repair_space(map, entry);
                                     });
   map.overlay.insert(position, entry);
   overlay_size_ += map.overlay.size();
@@ -292,6 +293,7 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
   }
   const auto handle_removed = [&](const MapEntry& removed) {
     release_data_entry(map, removed);
+    keep_repair_space(map, entry);
     --summary.data_count;
   };
   if (entry.is_data()) {
@@ -712,6 +714,13 @@ void MapUpdater::release_data_entry(BlockMap& map, const MapEntry& entry) {
     io_.fail(describe_unallocated_block(map, entry));
   }
   --map.used_blocks;
+}
+
+// Call for each data block that `entry` replaces.
+void MapUpdater::keep_repair_space(BlockMap& map, const MapEntry& entry) {
+  if (entry.is_lost() && map.has_replayed_loss) {
+    update_repair_space(map, &RepairSpace::add_released_blocks, 1);
+  }
 }
 
 void MapUpdater::drop_page(BlockMap& map, Page page) {

@@ -127,6 +127,7 @@ class MapUpdater {
   void remove_empty_page(BlockMap& map);
   void free_removed_pages(BlockMap& map);
   void release_data_entry(BlockMap& map, const MapEntry& entry);
+  void keep_repair_space(BlockMap& map, const MapEntry& entry);
   void drop_page(BlockMap& map, Page page);
   void handle_page_load(BlockMap& map, Page page);
   [[nodiscard]] bool can_start_load() const;

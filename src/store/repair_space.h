@@ -25,6 +25,9 @@ class RepairSpace {
   void record_repair(std::uint64_t block_count) {
     unrepaired_blocks_ = subtract_saturating(unrepaired_blocks_, block_count);
   }
+  // A lost entry has released these. A replay meets the blocks of a dropped page in this way, if
+  // the checkpoint is older than that page.
+  void add_released_blocks(std::uint64_t block_count) { unrepaired_blocks_ += block_count; }
   // Takes a value of count_dropped_blocks from a checkpoint.
   void add_dropped_blocks(std::uint64_t block_count) {
     add_damaged_page(block_count);
@@ -46,6 +49,10 @@ class RepairSpace {
   }
   [[nodiscard]] std::uint64_t count_reserved_blocks() const {
     return std::min(subtract_saturating(unrepaired_blocks_, page_blocks_), damaged_block_count_);
+  }
+  // Returns the blocks that count as used for the store but no longer for the map.
+  [[nodiscard]] std::uint64_t count_held_blocks() const {
+    return std::min(count_dropped_blocks(), damaged_block_count_);
   }
   // Returns how many blocks await a repair while their old locations are still allocated.
   [[nodiscard]] std::uint64_t count_unreplaced_blocks() const {

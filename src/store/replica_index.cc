@@ -195,6 +195,7 @@ bool ReplicaIndex::replay_map_entries(StoredReplica& replica, LogEntry& entry,
         update_slot_count(replica);
       }
       for (const MapEntry& map_entry : *entries) {
+        map->has_replayed_loss |= map_entry.is_lost();
         layers.put_in_map(*map, map_entry);
       }
       return true;

@@ -137,6 +137,8 @@ struct LayerUsage {
   LogIndex view_index = 0;  // The snapshot that ends the layer, or kLiveView.
   std::uint64_t used_blocks = 0;
   bool is_merging = false;  // If set, `used_blocks` may include those of deleted snapshots.
+  // Kept for the repair of lost blocks. They count as used for the store, but not for the layer.
+  std::uint64_t repair_blocks = 0;
 };
 
 struct SpaceUsage {
@@ -150,7 +152,9 @@ struct SpaceUsage {
   // Up to the capacity, it includes the blocks of damaged map pages until they are repaired.
   std::uint64_t used_blocks = 0;
   std::uint64_t uncommitted_blocks = 0;  // Blocks of uncommitted records and unfinished installs.
+  // The slots, and those that replicas and snapshots take. See add_slot_reserve for an excess.
   std::uint64_t max_replica_count = 0;
+  std::uint64_t used_slot_count = 0;
   // The size of the uncommitted records without their data, and the space that a checkpoint has
   // for them.
   std::uint64_t record_bytes = 0;

@@ -9,6 +9,12 @@ inline constexpr std::size_t kMaxDamagedIntervalCount = 32;
 
 inline constexpr std::size_t kMaxMemberCount = 8;
 
+// Returns the slots of a store that recovery may fill with the snapshots of its replicas. A
+// snapshot needs a third of the checkpoint space that a slot has.
+constexpr std::size_t add_slot_reserve(std::size_t slot_count) {
+  return slot_count + (slot_count / 4);
+}
+
 // Only tests lower these. The first two keep a replica's metadata within the store's 32 KiB.
 struct ReplicaLimits {
   // A replica with this many gaps joins no chain until a backfill has closed one.

@@ -55,3 +55,8 @@ def find_map_pages(store_path, block):
         area = os.pread(store.fileno(), page_blocks * BLOCK_SIZE, area_offset)
     return [area_offset + offset for offset in range(0, len(area), BLOCK_SIZE)
             if (block,) in struct.iter_unpack("<I16x", area[offset:offset + PAGE_ENTRY_BYTES])]
+
+
+def flip_bit(store_path, offset):
+    with open(store_path, "r+b", buffering=0) as store:
+        os.pwrite(store.fileno(), bytes([os.pread(store.fileno(), 1, offset)[0] ^ 1]), offset)

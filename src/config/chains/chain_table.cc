@@ -86,6 +86,8 @@ void ChainTable::publish_server(const ServerState& server) {
                            .reserved_bytes = server.heartbeat.space().reserved_bytes(),
                            .pending_bytes = server.heartbeat.space().pending_bytes(),
                            .max_replica_count = server.heartbeat.space().max_replica_count(),
+                           .slot_count = server.heartbeat.space().slot_count(),
+                           .used_slot_count = server.heartbeat.space().used_slot_count(),
                            .is_reachable = is_commandable(server),
                            .is_lost = is_disk_lost(server, record.disk_id()),
                            .is_draining = record.mode() == proto::ServerRecord::DRAINING,

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "base/arithmetic.h"
 #include "config/common/types.h"
 #include "config/metadata/records.pb.h"
 
@@ -95,6 +96,14 @@ inline bool is_disk_lost(const ServerState& server, std::uint64_t disk_id) {
 
 // Returns whether the leader has yet to hear the current process of `server`.
 inline bool is_unknown(const ServerState& server) { return server.state == HealthState::kUnknown; }
+// As of its last heartbeat. Version 0.3.0 reports only how many replicas fit.
+inline std::uint64_t count_free_slots(const ServerState& server) {
+  const proto::SpaceStatus& space = server.heartbeat.space();
+  return space.slot_count() != 0
+             ? subtract_saturating(space.slot_count(), space.used_slot_count())
+             : subtract_saturating(space.max_replica_count(), server.heartbeat.replica_count());
+}
+
 inline bool is_unreachable(const ServerState& server) {
   return server.state == HealthState::kUnreachable || server.state == HealthState::kFailed;
 }

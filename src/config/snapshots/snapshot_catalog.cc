@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "base/units.h"
-#include "chain/snapshot_table.h"
 #include "config/catalog/missed_servers.h"
 #include "config/chains/chain_members.h"
 #include "config/chains/chain_planner.h"
@@ -134,11 +133,11 @@ Status SnapshotCatalog::check_slots(const ServerState& server) {
   const TimePoint now = catalog_.get_time();
   std::deque<TimePoint>& times = creation_times_[server.id];
   times.erase(times.begin(), std::ranges::lower_bound(times, now - kSlotReportDelay));
-  const std::uint64_t slot_count = server.heartbeat.space().max_replica_count();
-  const std::uint64_t taken_count = server.heartbeat.replica_count() + kReservedSlotCount;
-  if (taken_count + (kSlotsPerSnapshot * times.size()) >= slot_count) {
-    return make_error(taken_count >= slot_count ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
-                      "{} holds its maximum number of replicas and snapshots", server.id);
+  const std::uint64_t free_count = count_free_slots(server);
+  if (free_count <= kReservedSlotCount + times.size()) {
+    return make_error(
+        free_count <= kReservedSlotCount ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+        "{} holds its maximum number of replicas and snapshots", server.id);
   }
   return {};
 }

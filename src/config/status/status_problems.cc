@@ -232,6 +232,10 @@ void add_volume_problems(const ZoneView& zone, Problems& problems) {
                      zone.scheduler.explain_volume(delay->volume_id, zone.get_time()))},
         delay->volume_id));
   }
+  if (const std::optional<Advice> scrub = zone.scheduler.find_overdue_scrub()) {
+    problems.push_back(make_problem("scrub_overdue", Severity::kWarning,
+                                    {scrub->reason, scrub->command}, scrub->volume_id));
+  }
   for (const Advice& advice : zone.scheduler.list_space_problems(kMaxProblemsPerKind)) {
     problems.push_back(make_problem("space", Severity::kWarning, {advice.reason, advice.command},
                                     advice.volume_id));

@@ -51,5 +51,18 @@ TEST_F(DeferredScrubTest, BothPeersAreDownWhenTheScrubIsDue) {
   expect_one_scrub_of_each_member();
 }
 
+TEST_F(DeferredScrubTest, ScrubIsReportedOnceItHasBeenDueForAnHour) {
+  simulation_.run_for(kScrubInterval + 5s);
+  simulation_.set_settings({.scrub_interval = kScrubInterval, .is_paused = true});
+  simulation_.run_for(50min);
+  EXPECT_FALSE(simulation_.get_scheduler().find_overdue_scrub());
+  simulation_.run_for(20min);
+  EXPECT_TRUE(simulation_.get_scheduler().find_overdue_scrub());
+
+  simulation_.set_settings({.scrub_interval = kScrubInterval});
+  simulation_.run_for(kScrubInterval);
+  EXPECT_FALSE(simulation_.get_scheduler().find_overdue_scrub());
+}
+
 }  // namespace
 }  // namespace catena::recovery

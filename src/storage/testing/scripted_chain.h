@@ -96,8 +96,9 @@ class ScriptedChain {
   ViewResult read_view(std::uint32_t server, ReadView view, ReadKind kind, Interval blocks);
   // Sends `request` to the head, with the next id unless it has one.
   std::optional<proto::SnapshotReport> send_snapshot_request(proto::SnapshotRequest request);
-  // Both take effect with the next chain change.
+  // These take effect with the next chain change.
   void enable_format_3() { zone_format_ = Format::k3; }
+  void enable_format_4() { zone_format_ = Format::k4; }
   void make_clone() { is_clone_ = true; }
 
   void send_probe(std::uint32_t server);

@@ -1,10 +1,9 @@
 """Damaged map pages of two layers are repaired without free space after their layers merge."""
-import os
 import time
 
 import pytest
 
-from disk_support import find_map_pages
+from disk_support import find_map_pages, flip_bit
 from harness import make_block, require_condition, wait_until
 
 SERVERS = ["storage-1", "storage-2", "storage-3"]
@@ -18,11 +17,6 @@ REPAIR_TIMEOUT = 20
 def fill_range(client, first_block):
     for block in range(first_block, first_block + BLOCK_COUNT, WRITE_BLOCK_COUNT):
         client.write_data(make_block("L") * WRITE_BLOCK_COUNT, block)
-
-
-def flip_bit(store_path, offset):
-    with open(store_path, "r+b", buffering=0) as store:
-        os.pwrite(store.fileno(), bytes([os.pread(store.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
 @pytest.mark.parametrize("deletes_snapshot", [False, True], ids=["control", "trigger"])

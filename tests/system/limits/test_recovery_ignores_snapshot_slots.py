@@ -1,19 +1,4 @@
-"""Recovery must count the replica slots that a volume's snapshots need.
-
-Promises: every volume that has space and a reachable copy has three copies by the published
-deadline, a volume with one reachable copy gets a temporary member, a returning server catches
-up.
-
-Placement takes a server with one free slot for eligible (`Server::has_replica_slot`), whereas the
-server refuses the Prepare unless it has two free slots for each snapshot that it lacks
-(`LogFetcher::validate_snapshot_table`), although a snapshot then occupies only one. The refusal
-makes the leader avoid the server for 3 s only, and `choose_server` does not know about it.
-
-- A new copy is sent to the same unsuitable servers for ever, while other servers have the slots.
-- A temporary member is refused by servers with half of their slots free, so writes hang.
-- A returning replica whose snapshots were rotated cannot rejoin, because the slots of its deleted
-  snapshots are not credited. Its server recovers one volume in about two seconds.
-"""
+"""New copies, temporary members and returning replicas find the slots for their snapshots."""
 import time
 
 import pytest
@@ -53,7 +38,6 @@ def assert_healed_by_deadline(cluster):
     assert wait_until(is_healed, timeout, interval=1), cluster.run_command("status")
 
 
-@pytest.mark.open_bug("128")
 @pytest.mark.parametrize("snapshot_count", SNAPSHOT_COUNTS)
 def test_new_copy_goes_to_a_server_with_enough_slots(start_cluster, snapshot_count):
     cluster = start_cluster(server_count=9)
@@ -69,7 +53,6 @@ def test_new_copy_goes_to_a_server_with_enough_slots(start_cluster, snapshot_cou
     assert_healed_by_deadline(cluster)
 
 
-@pytest.mark.open_bug("128")
 @pytest.mark.parametrize("snapshot_count", SNAPSHOT_COUNTS)
 def test_volume_with_one_copy_gets_a_temporary_member(start_cluster, snapshot_count):
     cluster = start_cluster(server_count=6)
@@ -82,7 +65,6 @@ def test_volume_with_one_copy_gets_a_temporary_member(start_cluster, snapshot_co
     assert try_write(client, make_block("x"), 0, 30), cluster.explain_volume("a0")
 
 
-@pytest.mark.open_bug("49")
 @pytest.mark.parametrize("volume_count", [pytest.param(25, id="control"), 49])
 def test_server_catches_up_after_a_rotation_of_snapshots(cluster, volume_count):
     volumes = list_names("v", volume_count)

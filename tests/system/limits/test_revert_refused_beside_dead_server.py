@@ -1,18 +1,4 @@
-"""After 16 reverts in its lifetime, a volume cannot be reverted while a former server is down.
-
-Promise: docs/snapshots.md: the limit is "16 reverts of a volume while one of its replicas is
-absent or incomplete", and "the next revert waits until the volume is healthy".
-
-A volume is reverted 16 times while it is healthy. Then one of its servers dies.
-
-- degraded: the first revert after that fails, although no replica has missed any.
-- replaced: it still fails once the volume is healthy again with three copies on other servers.
-
-Cause: the table forgets a revert only when a new one needs the entry
-(`SnapshotHandler::should_forget_revert`), so it stays full from the 16th on. Forgetting needs
-`has_only_full_members` (src/config/snapshots/table_jobs.cc), which is false while the dead server
-has a retained replica or a delete order, even if that replica knows of the oldest revert.
-"""
+"""The reverts of a healthy volume do not count against those that a dead server may miss."""
 import pytest
 
 from harness import HEAL_TIMEOUT, make_block, require_condition, wait_until
@@ -24,7 +10,6 @@ def write_block(cluster, character):
     client.close_connection()
 
 
-@pytest.mark.open_bug("trigger-degraded", "trigger-replaced")
 @pytest.mark.parametrize("state", ["degraded", "replaced"])
 @pytest.mark.parametrize("revert_count", [15, 16], ids=["control", "trigger"])
 def test_revert_succeeds(start_cluster, revert_count, state):

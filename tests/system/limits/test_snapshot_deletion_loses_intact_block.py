@@ -2,12 +2,12 @@
 
 The head holds that copy below a damaged map page, which is intact on the other members.
 """
-import os
 import struct
 import time
 
 import pytest
 
+from disk_support import flip_bit
 from harness import BLOCK_SIZE, make_block, require_condition, wait_until
 
 SERVERS = ["storage-1", "storage-2", "storage-3"]
@@ -28,11 +28,6 @@ def find_upper_pages(store_path):
     content = store_path.read_bytes()
     return [offset for offset in range(*get_areas(store_path), BLOCK_SIZE)
             if struct.unpack_from("<I", content, offset)[0] == UPPER_BLOCK_NUMBER]
-
-
-def flip_bit(store_path, offset):
-    with open(store_path, "r+b", buffering=0) as store:
-        os.pwrite(store.fileno(), bytes([os.pread(store.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
 @pytest.mark.parametrize("deletes_snapshot", [False, True], ids=["control", "trigger"])

@@ -1,17 +1,4 @@
-"""A volume whose oldest snapshot is deleted regularly is never scrubbed to its end.
-
-Promise: every volume is scrubbed once per `scrub_interval`, and damaged blocks are repaired.
-
-A backup job keeps the last three snapshots. Each deletion of the oldest restarts the scrub of the
-lowest layer, which holds nearly all data, at block 0. If that layer takes longer to scrub than the
-period of the rotation, its later blocks and all higher layers are never verified, and `status` does
-not say so. A scrub gets a tenth of `recovery.server_bandwidth`, by default 20 MiB/s, so hourly
-snapshots do that to any volume with over 70 GiB of data. This test scales both numbers down.
-
-Cause: `ReplicaLog::store_snapshot_table` (src/chain/replica_log.cc) resets
-`scrub_cursor_.next_block` whenever the layer under the cursor grows. It would suffice to verify the
-merged versions, which are few, below the cursor.
-"""
+"""A scrub finishes although the oldest snapshot is deleted more often than it takes."""
 import os
 import time
 
@@ -34,7 +21,6 @@ def damage_marked_block(store_path):
         os.pwrite(store.fileno(), b"flip", offset + 64)
 
 
-@pytest.mark.open_bug("trigger")
 @pytest.mark.parametrize("deletes_snapshots", [False, True], ids=["control", "trigger"])
 def test_scrub_repairs_block(start_cluster, deletes_snapshots):
     cluster = start_cluster(settings=["recovery.server_bandwidth=10M", "recovery.scrub_interval=0"])

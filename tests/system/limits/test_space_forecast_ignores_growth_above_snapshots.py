@@ -1,13 +1,4 @@
-"""Replicas must move off a server in time when overwrites after a snapshot fill it.
-
-Promise: replicas move off a server whose forecast is above 95%, and the moves keep up with
-tenants who fill it at half of `server_bandwidth`.
-
-`Volume::get_growth_bytes` in src/recovery/zone.cc caps a replica's forecast growth at
-`size_bytes - used_bytes`, and `SpaceRelief::make_forecast` caps the growth during the moves in the
-same way. A volume with a snapshot grows beyond its size, so the forecast of a written volume is
-zero however fast it grows. No move starts until the server is 95% full. It then fills completely
-while six servers are empty, and the writes of all its volumes wait for a whole copy.
+"""Replicas move off a server in time when overwrites after a snapshot fill it.
 
 The control writes the same bytes at the same rate to new blocks of volumes without snapshots.
 """
@@ -27,7 +18,6 @@ WRITE_INTERVAL = 0.14  # All volumes together write 18 MiB/s.
 GROWTH_DECAY_SECONDS = 20
 
 
-@pytest.mark.open_bug("snapshots")
 @pytest.mark.parametrize("has_snapshots", [pytest.param(False, id="control"),
                                            pytest.param(True, id="snapshots")])
 def test_moves_keep_up_with_the_tenants(start_cluster, has_snapshots):

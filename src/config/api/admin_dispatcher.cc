@@ -13,6 +13,7 @@
 #include "config/api/revocation_delivery.h"
 #include "config/api/revocation_guard.h"
 #include "config/api/server_skip.h"
+#include "config/api/tenant_share.h"
 #include "config/api/volume_deletion.h"
 #include "config/api/volume_handover.h"
 #include "config/api/volume_renaming.h"
@@ -129,6 +130,9 @@ Status AdminDispatcher::admit_change() {
 
 Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request,
                                                      const SharedProgress& progress) {
+  if (!progress->may_have_effect()) {
+    CATENA_RETURN_IF_ERROR(check_tenant_share(zone_, request));
+  }
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
       return start_volume_creation(context_, add_request_id(request, request.create_volume()),

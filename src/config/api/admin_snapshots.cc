@@ -142,6 +142,7 @@ AdminOperation run_change(const AdminContext& context, const VolumeState& volume
     progress->resolve_table_changes(report.volume_id(), report.table());
     if (progress->has_effect()) {
       *response = describe_effect(catalog, *progress, report);
+      planner = nullptr;  // Ends its reservation, since the report has counted the effect.
       return std::nullopt;
     }
     TableJobs::Plan plan = planner(report, *response);
@@ -176,7 +177,8 @@ AdminOperation run_change(const AdminContext& context, const VolumeState& volume
 
 TableJobs::Plan plan_creation(const AdminContext& context,
                               const admin::CreateSnapshotRequest& request, const Report& report,
-                              admin::Response& response) {
+                              admin::Response& response, QuotaReservation& reservation) {
+  reservation.reset();
   const VolumeState& volume = context.zone.get_volume(report.volume_id());
   const proto::VolumeSpec& spec = volume.record.volume().spec();
   const std::uint64_t used_bytes = get_used_bytes(volume);
@@ -185,6 +187,7 @@ TableJobs::Plan plan_creation(const AdminContext& context,
   CATENA_RETURN_IF_ERROR(
       check_quota(context.catalog, spec.tenant(), std::max<std::uint64_t>(open_bytes, kBlockSize)));
   CATENA_RETURN_IF_ERROR(context.snapshots.admit_snapshot(volume.id));
+  reservation = reserve_quota(context.catalog.get_tenants().at(spec.tenant()), open_bytes);
   proto::SnapshotRequest creation;
   proto::Snapshot& snapshot = *creation.mutable_change()->mutable_create();
   snapshot.set_id(context.catalog.allocate_volume_id());
@@ -321,11 +324,12 @@ Result<AdminOperation> start_snapshot_creation(const AdminContext& context,
                           find_source_volume(context.zone, request.name()));
   return run_change(
       context, *volume, progress,
-      [&context, request](const Report& report, admin::Response& response) -> TableJobs::Plan {
+      [&context, request, reservation = QuotaReservation()](
+          const Report& report, admin::Response& response) mutable -> TableJobs::Plan {
         const auto& snapshots = report.table().snapshots();
         const auto existing = find_snapshot(report, request.name(), request.snapshot(), 0);
         if (!existing) {
-          return plan_creation(context, request, report, response);
+          return plan_creation(context, request, report, response, reservation);
         }
         if ((*existing)->request_id() != request.request_id()) {
           return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists",

@@ -91,15 +91,16 @@ Status check_credential_capacity(const TenantStates& tenants,
 Status check_quota(const Catalog& catalog, std::string_view tenant, std::uint64_t added_bytes) {
   CATENA_ASSIGN_OR_RETURN(const TenantState* state, find_tenant(catalog, tenant));
   const std::uint64_t quota_bytes = state->record.quota_bytes();
+  const std::uint64_t snapshot_bytes = state->snapshot_bytes + *state->reserved_bytes;
   if (quota_bytes != 0 && added_bytes != 0 &&
-      state->provisioned_bytes + state->snapshot_bytes + added_bytes > quota_bytes) {
+      state->provisioned_bytes + snapshot_bytes + added_bytes > quota_bytes) {
     return make_error(ErrorCode::kNoSpace,
                       "quota of tenant {} exceeded: {} requested, {} of {} already provisioned{}",
                       quote_text(tenant), format_size(added_bytes),
                       format_size(state->provisioned_bytes), format_size(quota_bytes),
-                      state->snapshot_bytes == 0 ? ""
-                                                 : fmt::format(", and {} in snapshots",
-                                                               format_size(state->snapshot_bytes)));
+                      snapshot_bytes == 0
+                          ? ""
+                          : fmt::format(", and {} in snapshots", format_size(snapshot_bytes)));
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #include "config/api/authorization.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -246,6 +247,19 @@ void filter_message(Message& message) {
   }
 }
 
+// Replaces only whole words, so a quoted name stays as it is.
+std::string hide_server_ids(const std::string& message) {
+  std::vector<std::string> words = absl::StrSplit(message, ' ');
+  for (std::string& word : words) {
+    const std::size_t size = word.find_last_not_of(",;:.") + 1;
+    if (const Result<NodeId> node = parse_node_id(word.substr(0, size));
+        node && get_role(*node) == Role::kStorage) {
+      word.replace(0, size, "a server");
+    }
+  }
+  return absl::StrJoin(words, " ");
+}
+
 Result<Request> authorize_request(const MetadataState& committed, const admin::TokenInfo& token,
                                   Request request) {
   const bool is_tenant = !token.tenant().empty();
@@ -300,6 +314,8 @@ void run_authorized_request(const MetadataState& committed, bool is_store_curren
     run(*authorized, [callback = std::move(callback)](AdminResult result) mutable {
       if (result) {
         filter_message(*result);
+      } else {
+        result.error().message = hide_server_ids(result.error().message);
       }
       callback(std::move(result));
     });

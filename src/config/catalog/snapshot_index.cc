@@ -64,6 +64,10 @@ void Catalog::index_snapshots(VolumeId id, const proto::Volume& volume) {
     if (const auto entry = snapshots_.summaries_.extract(id)) {
       tenants_[spec.tenant()].snapshot_bytes -= entry.mapped().message.snapshot_bytes();
     }
+  } else if (const std::uint64_t byte_count = get_volume(id).snapshots().snapshot_bytes();
+             byte_count != 0 && !snapshots_.has_summary(id)) {
+    snapshots_.summaries_[id].message.set_snapshot_bytes(byte_count);
+    tenants_[spec.tenant()].snapshot_bytes += byte_count;
   }
   if (!spec.has_parent()) {
     return;

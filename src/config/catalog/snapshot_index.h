@@ -23,7 +23,8 @@ inline bool reads_parent(const proto::VolumeSpec& spec) {
 // What the catalog knows about snapshots. Only the Catalog changes it.
 class SnapshotIndex {
  public:
-  // The latest that a full member has reported. It is empty for a volume that never had a snapshot.
+  // The latest that a full member has reported. It is empty for a volume that never had a snapshot,
+  // and has only the recorded snapshot_bytes before the first report.
   [[nodiscard]] const proto::SnapshotSummary& get_summary(VolumeId id) const;
   [[nodiscard]] bool has_summary(VolumeId id) const { return summaries_.contains(id); }
 

@@ -4,6 +4,12 @@
 
 namespace catena::config {
 
+QuotaReservation reserve_quota(const TenantState& tenant, std::uint64_t byte_count) {
+  *tenant.reserved_bytes += byte_count;
+  return {tenant.reserved_bytes.get(),
+          [total = tenant.reserved_bytes, byte_count](const void*) { *total -= byte_count; }};
+}
+
 TenantStates load_tenants(const MetadataState& committed, std::string_view scope) {
   TenantStates tenants;
   if (scope.empty() || scope == kDefaultTenant) {

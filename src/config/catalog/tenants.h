@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <ranges>
 #include <string>
 
@@ -17,8 +18,14 @@ struct TenantState {
   proto::TenantRecord record;
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t volume_count = 0;
-  std::uint64_t snapshot_bytes = 0;  // As reported to this leader.
+  std::uint64_t snapshot_bytes = 0;  // As reported to this leader, or else as recorded.
+  // Of the snapshots that are being created. A reservation may outlive the tenant.
+  std::shared_ptr<std::uint64_t> reserved_bytes = std::make_shared<std::uint64_t>();
 };
+
+// Counts against the quota of a tenant for as long as it exists.
+using QuotaReservation = std::shared_ptr<const void>;
+[[nodiscard]] QuotaReservation reserve_quota(const TenantState& tenant, std::uint64_t byte_count);
 
 using TenantStates = std::map<std::string, TenantState, std::less<>>;
 

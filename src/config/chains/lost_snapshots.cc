@@ -33,6 +33,7 @@ LogIndex get_last_common_index(const proto::Volume& volume,
 
 void record_snapshots(Catalog& catalog, VolumeId id, const proto::SnapshotTable& table) {
   proto::SnapshotRecord snapshots;
+  snapshots.set_snapshot_bytes(catalog.get_snapshots().get_summary(id).snapshot_bytes());
   for (const proto::Snapshot& snapshot : table.snapshots()) {
     snapshots.add_indexes(snapshot.index());
     snapshots.set_newest_name(snapshot.name());

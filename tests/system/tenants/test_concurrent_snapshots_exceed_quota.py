@@ -1,15 +1,4 @@
-"""Concurrent snapshots of a tenant's volumes exceed its quota.
-
-Promise (docs/snapshots.md, Space and quota): a quota limits the sizes of a tenant's volumes plus
-the data of their snapshots, and is checked when a snapshot is created.
-
-What goes wrong: the quota has room for the snapshot of one volume. The tenant's token snapshots
-eight volumes at the same time, as a nightly backup does, and several or all of them succeed.
-
-Cause: `plan_creation` (src/config/api/admin_snapshots.cc) calls `check_quota` and reserves nothing.
-`TenantState::snapshot_bytes` rises only when the chain has reported the new snapshot, so every
-request that is planned before that sees the same free quota.
-"""
+"""Concurrent snapshots of a tenant's volumes stay within its quota."""
 import concurrent.futures
 import json
 import threading
@@ -27,7 +16,6 @@ VOLUME_SIZE = 4 * MIB
 QUOTA_BYTES = (VOLUME_COUNT + 1) * VOLUME_SIZE
 
 
-@pytest.mark.open_bug("concurrent")
 @pytest.mark.parametrize("thread_count", [VOLUME_COUNT, 1], ids=["concurrent", "control"])
 def test_snapshots_stay_within_the_quota(start_cluster, thread_count):
     cluster = start_cluster(3, capacity="128M")

@@ -1,15 +1,4 @@
-"""A new config leader leaves the snapshots of unreachable volumes out of a tenant's quota.
-
-Promise (docs/snapshots.md, Space and quota): a quota limits the sizes of a tenant's volumes plus
-the data of their snapshots, and is checked when a volume is created.
-
-What goes wrong: a tenant's volume and its snapshot fill the quota. The volume's servers are down,
-and the leader changes. `volume create` now succeeds, and the tenant stays above its quota.
-
-Cause: `TenantState::snapshot_bytes` exists only in the leader's memory, and is summed from the
-members' reports (`Catalog::update_snapshot_summary` in src/config/catalog/snapshot_index.cc).
-`check_quota` takes a summary that has not arrived for 0 bytes.
-"""
+"""A new config leader counts the snapshots of unreachable volumes against a tenant's quota."""
 import pytest
 
 from cluster import MIB
@@ -21,7 +10,6 @@ from volume_support import fill_blocks, list_volumes
 VOLUME_SIZE = 8 * MIB
 
 
-@pytest.mark.open_bug("leader_restart")
 @pytest.mark.parametrize("restarts_leader", [True, False], ids=["leader_restart", "control"])
 def test_creation_above_the_quota_is_refused(start_cluster, restarts_leader):
     cluster = start_cluster(6)

@@ -1,18 +1,4 @@
-"""A tenant with a quota of 1 MiB stops the snapshots and new volumes of all other tenants.
-
-Promise (docs/tenants.md): a tenant's token manages only that tenant's volumes, within its quota and
-the limits of that page.
-
-What goes wrong: the tenant creates empty volumes of 512 bytes, and 128 snapshots of each. Each
-snapshot takes a replica slot on three servers and none of the quota. Once the slots are gone,
-another tenant's `snapshot create` and `volume create` fail on servers that are 99% free. The limit
-of 1,000 volumes allows 128,000 snapshots, which fill the 65,536 slots of five servers of any size.
-The refusals also give the tenants the ids of the servers, which they are promised not to see.
-
-Cause: `SnapshotCatalog::check_slots` (src/config/snapshots/snapshot_catalog.cc) limits the slots
-only for each server. `check_tenant_limits` (src/config/api/authorization.cc) counts no snapshots,
-and a snapshot without data adds nothing to `snapshot_bytes`.
-"""
+"""A tenant's empty snapshots and volumes leave replica slots to the other tenants."""
 import time
 
 import pytest
@@ -42,7 +28,6 @@ def create_snapshots(cluster, tenant, snapshot_count):
                 return
 
 
-@pytest.mark.open_bug("many")
 @pytest.mark.parametrize("snapshot_count", [MAX_SNAPSHOT_COUNT, 1], ids=["many", "control"])
 def test_other_tenant_can_snapshot_and_create(start_cluster, snapshot_count):
     cluster = start_cluster(3)
@@ -58,3 +43,27 @@ def test_other_tenant_can_snapshot_and_create(start_cluster, snapshot_count):
                other_tenant.run_process("volume", "create", "other.web", "--size", "4M",
                                         "--count", 7)]
     assert [result.stderr for result in results if result.returncode != 0] == []
+
+
+def test_empty_volumes_leave_slots_to_another_tenant(cluster):
+    small_tenant = create_tenant_client(cluster, "acme", "--quota", "1M")
+    other_tenant = create_tenant_client(cluster, "other")
+    cluster.run_command("volume", "create", "acme.a", "--size", 512, "--count", 300,
+                        "--tenant", "acme")
+    time.sleep(3)  # The heartbeats count the last volumes.
+
+    result = small_tenant.run_process("volume", "create", "acme.b", "--size", 512)
+
+    assert result.returncode == 1 and "has its share" in result.stderr
+    other_tenant.run_command("volume", "create", "other.db", "--size", "4M", "--count", 7)
+
+
+def test_refusal_names_no_server(cluster):
+    tenant = create_tenant_client(cluster, "acme")
+    tenant.run_command("volume", "create", "acme.storage-1", "--size", "1M")
+    cluster.run_command("volume", "create", "idle", "--size", "1M", "--count", 504)
+    time.sleep(3)
+
+    result = tenant.run_process("snapshot", "create", "acme.storage-1@s")
+
+    assert result.returncode == 1 and "a server holds its maximum" in result.stderr

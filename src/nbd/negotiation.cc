@@ -276,20 +276,7 @@ void Negotiation::handle_meta_context(Option option, Buffer data) {
     answer_meta_context(option, *name, *queries, {});
     return;
   }
-  set_waiting(true);
-  const ExportName export_name = parse_export_name(*name);
-  state_.identity.set_pinned_volume_id(export_name.volume_id);
-  context_.directory.list_earlier_snapshots(
-      export_name.volume_name, state_.identity,
-      lifetime_.guard([this, option, name = *name,
-                       queries = *queries](Result<std::vector<proto::VolumeSpec>> snapshots) {
-        set_waiting(false);
-        if (snapshots) {
-          answer_meta_context(option, name, queries, *snapshots);
-        } else {
-          answer_export_request({option, name}, std::unexpected(std::move(snapshots.error())));
-        }
-      }));
+  route_request({option, *name, *queries});
 }
 
 void Negotiation::answer_meta_context(Option option, const std::string& name,
@@ -331,6 +318,10 @@ void Negotiation::handle_export_option(Option option, Buffer data) {
     }
     request.name = *name;
   }
+  route_request(std::move(request));
+}
+
+void Negotiation::route_request(ExportRequest request) {
   if (context_.handler.is_export_local(request.name)) {
     look_up_export(std::move(request));
   } else {
@@ -347,6 +338,20 @@ void Negotiation::look_up_export(ExportRequest request) {
   const ExportName name = parse_export_name(request.name);
   state_.identity.set_pinned_volume_id(name.volume_id);
   state_.identity.set_volume_name(name.volume_name);
+  if (request.option == Option::kListMetaContext || request.option == Option::kSetMetaContext) {
+    context_.directory.list_earlier_snapshots(
+        name.volume_name, state_.identity,
+        lifetime_.guard(
+            [this, request = std::move(request)](Result<std::vector<proto::VolumeSpec>> snapshots) {
+              set_waiting(false);
+              if (snapshots) {
+                answer_meta_context(request.option, request.name, request.queries, *snapshots);
+              } else {
+                answer_export_request(request, std::unexpected(std::move(snapshots.error())));
+              }
+            }));
+    return;
+  }
   context_.directory.find_volume(
       name.volume_name, state_.identity,
       lifetime_.guard([this, request = std::move(request)](Result<proto::VolumeSpec> volume) {

@@ -27,6 +27,7 @@ struct ClientState {
 struct ExportRequest {
   Option option = Option::kGo;
   std::string name;
+  std::vector<std::string> queries;  // Of a meta context option.
 };
 
 // One connection from the greeting until the client has chosen an export.
@@ -87,6 +88,8 @@ class Negotiation final : private StreamHandler {
                            const std::vector<std::string>& queries,
                            const std::vector<proto::VolumeSpec>& earlier_snapshots);
   void handle_export_option(Option option, Buffer data);
+  // Continues on the thread that serves the export, since only that one has its cached record.
+  void route_request(ExportRequest request);
   void look_up_export(ExportRequest request);
   void answer_export_request(const ExportRequest& request, Result<proto::VolumeSpec> volume);
   [[nodiscard]] ExportDescription describe_export(const proto::VolumeSpec& volume) const;

@@ -1,15 +1,4 @@
-"""Without the config service, a served volume's snapshot opens, but not with a dirty bitmap.
-
-Promise: without the config service, volumes that a gateway served in the last hour open for new
-clients.
-
-What goes wrong: a backup program that selects `qemu:dirty-bitmap:OLDER` is refused after 10 s for
-most volumes, while the same export opens without that context.
-
-Cause: Negotiation::handle_meta_context (src/nbd/negotiation.cc) looks the snapshots up on the
-thread that has accepted the connection. Only the export options move it to the volume's thread,
-which has the cached record.
-"""
+"""Without the config service, a served volume's snapshot opens with its dirty bitmaps."""
 import nbd
 import pytest
 
@@ -30,7 +19,6 @@ def can_open_snapshot(uri, context):
     return has_context
 
 
-@pytest.mark.open_bug("dirty_bitmap")
 @pytest.mark.parametrize("context", ["qemu:dirty-bitmap:mon", "base:allocation"],
                          ids=["dirty_bitmap", "control"])
 def test_snapshot_opens_in_a_config_outage(cluster, context):

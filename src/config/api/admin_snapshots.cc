@@ -7,6 +7,7 @@
 #include "base/assign_or_return.h"
 #include "config/api/admin_tenants.h"
 #include "config/api/admin_volumes.h"
+#include "config/catalog/clone_ancestors.h"
 #include "config/chains/lost_snapshots.h"
 #include "config/snapshots/snapshot_catalog.h"
 #include "config/status/admin_reports.h"
@@ -296,12 +297,7 @@ admin::CreateVolumeRequest make_creation_request(const admin::CloneVolumeRequest
 // Each ancestor adds a round trip to a read of an inherited block.
 Status check_clone_depth(const Catalog& catalog, const proto::VolumeSpec& source,
                          const proto::Snapshot& snapshot) {
-  int depth = 1;
-  for (const proto::VolumeSpec* spec = snapshot.has_parent() ? &source : nullptr;
-       spec != nullptr && reads_parent(*spec); ++depth) {
-    const proto::VolumeRecord* parent = catalog.find_volume(spec->parent().volume_id());
-    spec = parent == nullptr ? nullptr : &parent->volume().spec();
-  }
+  const auto depth = 1 + (snapshot.has_parent() ? std::ssize(list_ancestors(catalog, source)) : 0);
   if (depth > kMaxCloneDepth) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the clone would have {} ancestors, and the limit is {}; flatten volume {} "
@@ -461,6 +457,7 @@ Result<AdminOperation> start_volume_cloning(const AdminContext& context,
     parent.set_snapshot_id(snapshot->id());
     parent.set_snapshot_index(snapshot->index());
     parent.set_size_bytes(snapshot->size_bytes());
+    parent.set_is_independent(!snapshot->has_parent());
     parent.set_name(format_snapshot_name(source.name(), snapshot->name()));
     CATENA_ASSIGN_OR_RETURN(cloning->create_volumes,
                             start_volume_creation(context, std::move(creation), progress, parent));

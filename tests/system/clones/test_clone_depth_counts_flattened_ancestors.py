@@ -1,15 +1,4 @@
-"""`volume clone` counts ancestors that a flattening has cut off.
-
-Promise: a clone is refused beyond 8 ancestors, and then "flatten the source and take a new
-snapshot" helps.
-
-What goes wrong: the operator follows that advice, and the flattened volume keeps an older snapshot.
-A clone with 2 ancestors is then refused with "the clone would have 10 ancestors".
-
-Cause: check_clone_depth (src/config/api/admin_snapshots.cc) tests `has_parent` only for the
-snapshot that is cloned. For its ancestors it tests the volume's spec, which names the parent for
-as long as any snapshot from before the flattening exists.
-"""
+"""`volume clone` does not count the ancestors that a flattening has cut off."""
 import time
 
 import pytest
@@ -21,7 +10,6 @@ MAX_ANCESTOR_COUNT = 8
 DETACHMENT_SECONDS = 3
 
 
-@pytest.mark.open_bug("old_snapshot")
 @pytest.mark.parametrize("keeps_old_snapshot", [True, False], ids=["old_snapshot", "control"])
 def test_clone_with_two_ancestors_is_accepted(cluster, keeps_old_snapshot):
     create_parent(cluster)

@@ -1,9 +1,13 @@
 #include "config/api/volume_deletion.h"
 
+#include <algorithm>
+
 #include "base/assign_or_return.h"
 #include "config/api/admin_volumes.h"
 #include "config/api/client_guard.h"
 #include "config/api/name_range.h"
+#include "config/chains/chain_members.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/snapshots/snapshot_catalog.h"
 
 namespace catena::config {
@@ -24,6 +28,23 @@ bool holds_name(const Catalog& catalog, VolumeId id) {
   const proto::VolumeRecord* record = catalog.find_volume(id);
   return record != nullptr && !record->volume().is_deleted() &&
          !is_hidden_name(record->volume().spec().name());
+}
+
+// A disk that has failed or is unreachable may return, so only a blank or removed one counts.
+bool has_lost_all_replicas(const ChainTable& chains, const VolumeState& volume) {
+  const auto is_gone = [&](const auto& replica) {
+    return is_disk_gone(chains.get_server(NodeId{replica.server()}), replica.disk_id());
+  };
+  const proto::Volume& record = volume.record.volume();
+  const auto is_unrecorded_holder = [&](NodeId server) {
+    return std::ranges::count(record.members(), std::to_underlying(server),
+                              &proto::Member::server) == 0 &&
+           chains.get_server(server).record.mode() != proto::ServerRecord::REMOVED;
+  };
+  return record.epoch() != 0 && std::ranges::all_of(record.members(), is_gone) &&
+         std::ranges::all_of(record.retained(), is_gone) &&
+         std::ranges::none_of(list_possible_members(chains, volume), is_unrecorded_holder) &&
+         !may_have_moved(chains, volume);
 }
 
 class VolumeDeletion {
@@ -80,12 +101,24 @@ class VolumeDeletion {
         CATENA_RETURN_IF_ERROR(check_unprotected(volume->record.volume().spec()));
         // A client may have come while the earlier volumes were checked or deleted.
         CATENA_RETURN_IF_ERROR(guard_ ? guard_->check_volume(volume->id) : Status());
-        context_.snapshots.delete_volume(volume->id);
+        delete_volume(*volume);
       }
       last_id_ = ids_.back();
       hidden_ids_.push_back(last_id_);
     }
     return {};
+  }
+
+  // Hiding a volume that is lost would keep its name, and make its clones wait, for ever.
+  void delete_volume(const VolumeState& volume) {
+    if (guard_ || !has_lost_all_replicas(zone_.chains, volume)) {
+      context_.snapshots.delete_volume(volume.id);
+      return;
+    }
+    if (holds_name(zone_.catalog, volume.id)) {
+      context_.catalog.reserve_name(volume.id, list_certain_members(zone_.chains, volume));
+    }
+    context_.chains.delete_volume(volume.id);
   }
 
   void record_progress() {

@@ -120,7 +120,9 @@ class Backend:
         volume = self.get_volume(name)
         if not list_exports(volume) and not volume["attached_gateways"]:
             position = self._api.call("GET", format_path("volumes", name, "position"))
-            snapshot = f"{SHARED_SNAPSHOT_PREFIX}{position['written_bytes']}"
+            # A config leader of version 0.3.0 has only the bytes, which miss trims.
+            version = position.get("content_version", position["written_bytes"])
+            snapshot = f"{SHARED_SNAPSHOT_PREFIX}{version}"
             with ignore_status(HTTPStatus.NOT_FOUND):  # An attachment has just deleted it.
                 self.create_snapshot(name, snapshot)
                 self.clone_snapshot(name, snapshot, clone)

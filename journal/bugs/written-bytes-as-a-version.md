@@ -10,6 +10,8 @@ volume had data that had been trimmed or zeroed in the source, because the drive
 **Fix.** The position has a `content_version`: the log index of the last write, trim, revert or attachment, which the owner table already had, and the epoch of the last
 rollback, which lets indexes repeat. Leaving fills out of `written_bytes` would have made recovery's estimates wrong. The commit index changes with each snapshot and each reader.
 
+A tester then got the position from a member that an exclusion had left behind. One answer now suffices only from a member of every chain that may be serving.
+
 **Cost.** Until the zone has format 4, the version is `written_bytes`, because a member of 0.3.0 does not report the index.
 
 **Tests.** `ContentVersionFollowsTrimsAndRevertsButNoFlattening`, and `test_cinder_clone_has_zeroed_data.py`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
+#include "config/chains/chain_members.h"
 
 namespace catena::config {
 namespace {
@@ -51,10 +52,12 @@ class WritePositionQuery {
   }
 
   // The tail commits first, so a member with uncommitted records may not have counted writes that
-  // have been read already. That takes the answers of all members.
+  // have been read already. That takes the answers of all members. So does
+  // a member without which the chain may have continued.
   [[nodiscard]] const proto::ReplicaStatus* find_latest_status(const VolumeState& volume) const {
     const proto::ReplicaStatus* latest = nullptr;
     bool have_all_answered = true;
+    const ServerList certain_members = list_certain_members(chains_, volume);
     for (const proto::Member& member : volume.record.volume().members()) {
       const auto status = statuses_->find(NodeId{member.server()});
       const auto previous = previous_sequences_.find(NodeId{member.server()});
@@ -63,7 +66,8 @@ class WritePositionQuery {
           status->second.sequence() <= previous->second ||
           status->second.active_epoch() != volume.record.volume().epoch()) {
         have_all_answered = false;
-      } else if (status->second.commit_index() == status->second.last_index()) {
+      } else if (status->second.commit_index() == status->second.last_index() &&
+                 std::ranges::count(certain_members, NodeId{member.server()}) != 0) {
         return &status->second;
       } else if (latest == nullptr || latest->commit_index() < status->second.commit_index()) {
         latest = &status->second;

@@ -1,20 +1,9 @@
-"""Promise (docs/openstack.md, Operations): a volume from a volume is a clone of it. The shared
-snapshot lasts only "until it is attached or written in another way" (Backend.clone_volume).
-
-A detached volume is cloned. An operator's tool then zeroes or trims a part of it over NBD, as
-`qemu-io -c 'write -z -u'`, `blkdiscard` or `virt-sparsify --in-place` do. The next clone is
-`available`, but has the data that was erased, where its source has zeroes.
-
-Cause: Backend.clone_volume (cinder-driver/catena_cinder/backend.py) names the shared snapshot by
-`written_bytes`, which does not count whole blocks that are zeroed or trimmed
-(OwnerTable::apply_write). So it reuses the snapshot from before the change.
-"""
+"""Cinder's clone of a volume equals it, also after an operator has zeroed or trimmed the source."""
 import pytest
 
 from harness import BLOCK_SIZE, make_block, require_condition, wait_until
 
 
-@pytest.mark.open_bug("trim", "write_zeroes")
 @pytest.mark.parametrize("command", ["write_zeroes", "trim", "control_write"])
 def test_clone_equals_its_source(cloud, command):
     cluster = cloud.cluster

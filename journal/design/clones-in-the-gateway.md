@@ -68,3 +68,4 @@ it has a header extension by which `volume import` refuses it.
 A member answers a clone's query for its changes with `kDamaged` if the range has a lost block, because a flattening would otherwise skip a block that may be the
 parent's. `ViewReader::query_allocation` uses the same query and passed the error on, although a data read waits for the repair. One seed of 12,000 showed it.
 It now reports the whole range as allocated in that case, which never misreports data.
+That made a flattening allocate the whole volume, so [the answer now ends before the lost block](../bugs/lost-block-affects-a-whole-clone.md).

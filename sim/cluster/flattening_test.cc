@@ -114,8 +114,9 @@ TEST_F(FlatteningTest, FlatteningsLeaveTheReserve) {
 }
 
 TEST_F(FlatteningTest, FlatteningFitsTheBudgetOfAHostWithSeveralServers) {
-  start_with_clone({.server_count = 6, .rack_count = 3, .servers_per_host = 2});
-  ASSERT_EQ(execute_request("set_setting { key: 'recovery.host_bandwidth' value: '1M' }"), "");
+  start_with_clone(
+      {.server_count = 6, .rack_count = 1, .servers_per_host = 6, .zone_bandwidth = kGiB});
+  ASSERT_EQ(execute_request("set_setting { key: 'recovery.host_bandwidth' value: '16M' }"), "");
   start_flattening("clone");
   wait_until_released("clone");
 }

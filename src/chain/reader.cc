@@ -54,6 +54,14 @@ std::optional<Interval> find_versions(const ReplicaLog& log, const ReadView& vie
                   last == nullptr ? kVersionRange.end : last->index() + 1};
 }
 
+bool has_hidden_snapshot(const SnapshotTable& table, const ReadView& view) {
+  return std::ranges::any_of(std::array{view.snapshot_id, view.since_snapshot_id},
+                             [&](SnapshotId id) {
+                               const proto::Snapshot* snapshot = table.find_by_id(id);
+                               return snapshot != nullptr && snapshot->is_hidden();
+                             });
+}
+
 std::uint64_t make_block_mask(const IntervalSet& blocks, std::uint64_t first_block) {
   std::uint64_t mask = 0;
   for (const auto [begin, end] : blocks.get_intervals()) {
@@ -226,11 +234,16 @@ void Reader::start_fetch(Read read) {
   const std::optional<Interval> versions =
       read.view ? find_versions(log_, *read.view) : kVersionRange;
   read.table_index = log_.get_layout().index;
-  read.view_reply.has_parent = versions && table.has_parent(versions->end - 1) ? 1 : 0;
+  read.view_reply.parent_version =
+      versions && table.has_parent(versions->end - 1) ? table.get_message().index() + 1 : 0;
+  read.is_snapshot_hidden =
+      read.view && read.view->snapshot_id != 0 &&
+      (log_.get_activation().spec().is_hidden() || has_hidden_snapshot(table, *read.view));
   if (!versions) {
     read.status = ReplyStatus::kNoSnapshot;
     handle_fetched(std::move(read));
-  } else if (versions->begin >= versions->end || (!read.view && read.view_reply.has_parent != 0)) {
+  } else if (versions->begin >= versions->end ||
+             (!read.view && read.view_reply.parent_version != 0)) {
     read.status = ReplyStatus::kInvalid;
     handle_fetched(std::move(read));
   } else if (read.request.kind == ReadKind::kData) {
@@ -255,7 +268,7 @@ void Reader::fetch_data(Read read, LogIndex view_index) {
             if (result) {
               read.block_count = read.request.block_count;
               read.payload = std::move(result->blocks);
-              if (read.view_reply.has_parent != 0) {
+              if (read.view_reply.parent_version != 0) {
                 read.view_reply.unwritten_mask =
                     make_block_mask(result->unwritten_blocks, read.request.first_block);
               }
@@ -271,13 +284,17 @@ void Reader::fetch_intervals(Read read, Interval versions) {
   const std::uint32_t max_interval_count = get_max_interval_count(read.request);
   const bool is_allocation = read.request.kind == ReadKind::kAllocation;
   // A lost block counts as written. A flatten would skip it, although it may be the parent's.
-  const bool must_be_exact =
-      !is_allocation && versions.begin == kVersionRange.begin && read.view_reply.has_parent != 0;
+  const bool must_be_exact = !is_allocation && versions.begin == kVersionRange.begin &&
+                             read.view_reply.parent_version != 0;
   auto handle_result = lifetime_.guard(
       [this, must_be_exact, read = std::move(read)](Result<AllocatedBlocks> result) mutable {
+        if (result && must_be_exact && result->first_lost_block) {
+          result->next_block = std::min(result->next_block, *result->first_lost_block);
+          result->blocks.remove({result->next_block, kMaxVolumeBlockCount});
+        }
         if (!result) {
           read.status = ReplyStatus::kRetryLater;
-        } else if (must_be_exact && !log_.get_damaged_blocks().intersect(result->blocks).empty()) {
+        } else if (result->next_block == read.request.first_block) {
           read.status = ReplyStatus::kDamaged;
         } else {
           read.block_count = result->next_block - read.request.first_block;
@@ -334,7 +351,7 @@ void Reader::answer(Client& client, const Read& read) {
   send_read_reply(context_.transport, read.gateway, read.request, read.status, read.block_count,
                   read.payload,
                   read.view && read.status == ReplyStatus::kOk ? &read.view_reply : nullptr,
-                  log_.get_commit_index());
+                  log_.get_commit_index(), read.is_snapshot_hidden);
 }
 
 }  // namespace catena

@@ -54,6 +54,7 @@ class Reader {
     BlockData payload;
     LogIndex table_index = 0;  // When the fetch began.
     ViewReply view_reply;
+    bool is_snapshot_hidden = false;
 
     [[nodiscard]] Read make_refusal() const {
       return {

@@ -105,7 +105,7 @@ void send_owner_query(Transport& transport, const proto::OwnerQuery& query) {
 
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count, const BlockData& payload,
-                     const ViewReply* view_reply, LogIndex commit_index) {
+                     const ViewReply* view_reply, LogIndex commit_index, bool is_snapshot_hidden) {
   const bool has_commit_index = status == ReplyStatus::kOk && request.kind == ReadKind::kData;
   const ReadReply reply{.volume = request.volume,
                         .epoch = request.epoch,
@@ -113,6 +113,7 @@ void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& re
                         .block_count = has_commit_index ? std::uint64_t{commit_index} : block_count,
                         .status = status,
                         .retry_after_ms = get_retry_after_ms(status),
+                        .is_snapshot_hidden = static_cast<std::uint8_t>(is_snapshot_hidden),
                         .has_commit_index = static_cast<std::uint8_t>(has_commit_index)};
   struct Header {
     ReadReply reply;

@@ -35,7 +35,7 @@ void send_owner_query(Transport& transport, const proto::OwnerQuery& query);
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count = 0,
                      const BlockData& payload = {}, const ViewReply* view_reply = nullptr,
-                     LogIndex commit_index = {});
+                     LogIndex commit_index = {}, bool is_snapshot_hidden = false);
 
 // Returns the status for an error of BlockRepairer.
 inline ReplyStatus get_failed_read_status(const Error& error) {

@@ -45,9 +45,10 @@ struct IoResult {
   std::vector<Interval> changed;  // For a caller that joins query_changes with query_allocation.
   // kNotOwner: names the other client, and the command that helps. Optional for other failures.
   std::string cause;
-  // Only inside the gateway: the bytes of a read that are the parent's, and whether there is one.
+  // Only inside the gateway: the bytes of a read that are the parent's, and see ViewReply.
   IntervalSet inherited;
-  bool has_parent = false;
+  std::uint64_t parent_version = 0;
+  bool is_snapshot_hidden = false;
 };
 
 // One client's connection to a volume. Requests complete in any order, never inside the call that

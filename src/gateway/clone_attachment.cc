@@ -18,6 +18,7 @@ CloneAttachment::CloneAttachment(EventLoop& loop, VolumeClient& volume, ClientSe
     : VolumeAttachment(loop, volume, session),
       reader_(parents, volume, {},
               [this](GuestRequest request) {
+                request.requester.reset();  // The attachment abandons it.
                 request.is_prepaid = request.kind == RequestKind::kQueryChanges;
                 submit_request(std::move(request));
               }),
@@ -40,12 +41,13 @@ Attachment::Completion CloneAttachment::track_request(Completion completion) {
 }
 
 void CloneAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
-  reader_.read({offset, offset + length}, track_request(std::move(completion)));
+  reader_.read({offset, offset + length}, reader_.get_requester(),
+               track_request(std::move(completion)));
 }
 
 void CloneAttachment::query_allocation(std::uint64_t offset, std::uint64_t length,
                                        std::uint32_t max_range_count, Completion completion) {
-  reader_.query_allocation({offset, offset + length}, max_range_count,
+  reader_.query_allocation({offset, offset + length}, max_range_count, reader_.get_requester(),
                            track_request(std::move(completion)));
 }
 
@@ -62,28 +64,41 @@ void CloneAttachment::submit_write(RequestKind kind, Interval range, Buffer data
   std::vector<Interval> parts{
       {range.begin, whole_begin}, {whole_begin, whole_end}, {whole_end, range.end}};
   std::erase_if(parts, [](Interval part) { return part.begin == part.end; });
+  // The longest one is charged for all. It comes first, to take what prepare_transfer has paid.
+  std::ranges::iter_swap(parts.begin(), std::ranges::max_element(parts, {}, [](Interval part) {
+                           return part.end - part.begin;
+                         }));
   const auto join = join_completions(parts.size(), track_request(std::move(completion)));
   for (const Interval part : parts) {
-    queue_write(kind, part, data.empty() ? data : data.take_prefix(part.end - part.begin), join);
+    const bool is_secondary = part.begin != parts.front().begin;
+    queue_write(
+        {.kind = kind,
+         .remaining_range = part,
+         .remaining_data =
+             data.empty() ? data : data.slice(part.begin - range.begin, part.end - part.begin),
+         .is_prepaid = is_secondary,
+         .is_secondary = is_secondary,
+         .extra_bytes =
+             is_secondary ? 0 : get_transfer_size(kind, range) - get_transfer_size(kind, part),
+         .completion = join});
   }
 }
 
-void CloneAttachment::queue_write(RequestKind kind, Interval range, Buffer data,
-                                  Completion completion) {
-  const auto write = writes_->insert(writes_->end(), {this, range});
-  Callback start = [this, write, kind, range, data = std::move(data),
-                    completion = std::move(completion)]() mutable {
-    if (has_whole_blocks(range)) {
+void CloneAttachment::queue_write(GuestRequest request) {
+  const auto write = writes_->insert(writes_->end(), {this, request.remaining_range});
+  Callback start = [this, write, request = std::move(request)]() mutable {
+    if (has_whole_blocks(write->range)) {
       writes_->erase(write);
-      VolumeAttachment::submit_write(kind, range, std::move(data), std::move(completion));
+      submit_request(std::move(request));
       return;
     }
-    write_partial_block(kind, range, data, /*has_filled_block=*/false,
-                        [this, write, completion = std::move(completion)](IoResult result) mutable {
-                          writes_->erase(write);
-                          start_waiting_writes();
-                          completion(std::move(result));
-                        });
+    request.completion = [this, write,
+                          completion = std::move(request.completion)](IoResult result) mutable {
+      writes_->erase(write);
+      start_waiting_writes();
+      completion(std::move(result));
+    };
+    write_partial_block(std::move(request), /*has_filled_block=*/false);
   };
   if (must_wait(write)) {
     count_probe("gateway.clone_write_ordered");
@@ -107,30 +122,34 @@ void CloneAttachment::start_waiting_writes() {
   }
 }
 
-void CloneAttachment::write_partial_block(RequestKind kind, Interval range, const Buffer& data,
-                                          bool has_filled_block, Completion completion) {
-  auto handle_result = [this, kind, range, data, has_filled_block,
-                        completion = std::move(completion)](IoResult result) mutable {
+void CloneAttachment::write_partial_block(GuestRequest request, bool has_filled_block) {
+  GuestRequest repetition{.kind = request.kind,
+                          .remaining_range = request.remaining_range,
+                          .remaining_data = request.remaining_data,
+                          .is_prepaid = true,
+                          .is_secondary = request.is_secondary,
+                          .extra_bytes = request.extra_bytes,
+                          .completion = std::move(request.completion)};
+  request.completion = [this, has_filled_block,
+                        repetition = std::move(repetition)](IoResult result) mutable {
     if (result.status != IoStatus::kNeedsParent || has_filled_block) {
       result.status = result.status == IoStatus::kNeedsParent ? IoStatus::kNoParent : result.status;
-      completion(std::move(result));
+      repetition.completion(std::move(result));
       return;
     }
     count_probe("gateway.partial_block_filled");
-    const std::uint64_t offset = range.begin - (range.begin % kBlockSize);
-    reader_.fill_blocks(
-        {offset, offset + kBlockSize},
-        [this, kind, range, data, completion = std::move(completion)](IoResult filled) mutable {
-          // The parent is also gone if a flattening has just copied the block.
-          if (filled.status == IoStatus::kOk || filled.status == IoStatus::kNoParent) {
-            write_partial_block(kind, range, data, /*has_filled_block=*/true,
-                                std::move(completion));
-          } else {
-            completion(std::move(filled));
-          }
-        });
+    const std::uint64_t offset = repetition.remaining_range.begin / kBlockSize * kBlockSize;
+    reader_.fill_blocks({offset, offset + kBlockSize}, [this, repetition = std::move(repetition)](
+                                                           IoResult filled) mutable {
+      // The parent is also gone if a flattening has just copied the block.
+      if (filled.status == IoStatus::kOk || filled.status == IoStatus::kNoParent) {
+        write_partial_block(std::move(repetition), /*has_filled_block=*/true);
+      } else {
+        repetition.completion(std::move(filled));
+      }
+    });
   };
-  VolumeAttachment::submit_write(kind, range, data, std::move(handle_result));
+  submit_request(std::move(request));
 }
 
 }  // namespace catena

@@ -32,9 +32,8 @@ class CloneAttachment final : public VolumeAttachment {
   using WriteList = std::list<CloneWrite>;
 
   void submit_write(RequestKind kind, Interval range, Buffer data, Completion completion) override;
-  void queue_write(RequestKind kind, Interval range, Buffer data, Completion completion);
-  void write_partial_block(RequestKind kind, Interval range, const Buffer& data,
-                           bool has_filled_block, Completion completion);
+  void queue_write(GuestRequest request);
+  void write_partial_block(GuestRequest request, bool has_filled_block);
   [[nodiscard]] bool must_wait(WriteList::const_iterator write) const;
   void start_waiting_writes();
   // Delays close() until the returned completion has run.

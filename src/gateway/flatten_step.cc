@@ -5,6 +5,7 @@
 #include "base/block.h"
 #include "gateway/parent_reader.h"
 #include "gateway/volume_client.h"
+#include "wire/flatten_step.h"
 
 namespace catena {
 namespace {
@@ -12,42 +13,60 @@ namespace {
 constexpr std::uint32_t kMaxRangeCount = 256;
 constexpr std::uint64_t kMaxFillBytes = kMaxTransferBlockCount * kBlockSize;
 
+// `range` is what was read from the parent or filled in.
+std::string describe_failure(const IoResult& result, Interval range) {
+  if (result.status == IoStatus::kNoSpace) {
+    return "a server of the clone is full";
+  }
+  if (result.status == IoStatus::kDeleted) {
+    return "the clone is deleted";
+  }
+  if (result.status == IoStatus::kNoParent || !result.cause.empty()) {
+    return "its parent snapshot is lost; overwrite or trim the blocks that the clone inherits";
+  }
+  return fmt::format(
+      "an inherited block between the offsets {} and {} cannot be read; overwrite it in the clone",
+      range.begin, range.end);
+}
+
 }  // namespace
 
 FlattenStep::FlattenStep(ParentReaders& parents, VolumeClient& volume, proto::FlattenStep request,
                          ReplyCallback callback)
     : message_(std::move(request)),
       callback_(std::move(callback)),
-      reader_(parents, volume, {}, [&volume](GuestRequest query) {
-        query.is_prepaid = true;
-        volume.submit_internal_request(std::move(query));
-      }) {
+      reader_(parents, volume, {},
+              [&volume](GuestRequest query) {
+                query.is_prepaid = true;
+                volume.submit_internal_request(std::move(query));
+              }),
+      expiry_timer_(parents.get_loop()) {
+  expiry_timer_.start(kFlattenStepLifetime,
+                      [this] { finish(std::string(kFlattenStepTimeoutText)); });
   reader_.query_changes(0, {message_.offset(), volume.get_spec().parent().size_bytes()},
-                        kMaxRangeCount,
+                        kMaxRangeCount, reader_.get_requester(),
                         [this](IoResult changes) { query_parent(std::move(changes)); });
 }
 
 void FlattenStep::query_parent(IoResult changes) {
-  const std::uint64_t offset = message_.offset();
-  ParentReader* parent = reader_.find_parent();
-  if (changes.status != IoStatus::kOk) {
-    finish(changes);
-  } else if (!changes.has_parent) {
+  const Interval range{message_.offset(), message_.offset() + changes.examined_length};
+  if (changes.status == IoStatus::kDamaged) {
+    finish(fmt::format("its block at offset {} is lost, and may be inherited; overwrite it",
+                       range.begin));
+  } else if (changes.status != IoStatus::kOk) {
+    finish(describe_failure(changes, range));
+  } else if (changes.parent_version == 0) {
     fill_ranges({}, reader_.get_volume().get_spec().parent().size_bytes());
-  } else if (parent == nullptr) {
-    finish({.status = IoStatus::kNoParent});
   } else {
-    const Interval range{offset, offset + changes.examined_length};
-    parent->query_allocation(
-        range, kMaxRangeCount,
-        lifetime_.guard([this, offset, changes = std::move(changes)](const IoResult& inherited) {
-          const std::uint64_t end = offset + inherited.examined_length;
-          if (inherited.status == IoStatus::kOk) {
-            fill_ranges(subtract_ranges(inherited.allocated, changes.allocated, end), end);
-          } else {
-            finish(inherited);
-          }
-        }));
+    reader_.query_parent(range, std::move(changes.allocated), kMaxRangeCount,
+                         reader_.get_requester(), [this, range](const IoResult& inherited) {
+                           if (inherited.status == IoStatus::kOk) {
+                             fill_ranges(inherited.allocated,
+                                         range.begin + inherited.examined_length);
+                           } else {
+                             finish(describe_failure(inherited, range));
+                           }
+                         });
   }
 }
 
@@ -70,23 +89,21 @@ void FlattenStep::fill_ranges(const std::vector<Interval>& ranges, std::uint64_t
     }
   }
   if (fills.empty()) {
-    finish({});
+    finish("");
     return;
   }
   const auto join =
-      join_completions(fills.size(), [this](const IoResult& result) { finish(result); });
+      join_completions(fills.size(), [this](const IoResult& result) { finish(result.cause); });
   for (const Interval fill : fills) {
-    reader_.fill_blocks(fill, join);
+    reader_.fill_blocks(fill, [join, fill](const IoResult& result) {
+      join({.status = result.status,
+            .cause = result.status == IoStatus::kOk ? "" : describe_failure(result, fill)});
+    });
   }
 }
 
-void FlattenStep::finish(const IoResult& result) {
-  if (result.status == IoStatus::kNoSpace) {
-    message_.set_error("a server of the clone is full");
-  } else if (result.status != IoStatus::kOk) {
-    message_.set_error(result.cause.empty() ? "a block of its parent cannot be read"
-                                            : result.cause);
-  }
+void FlattenStep::finish(std::string error) {
+  message_.set_error(std::move(error));
   std::exchange(callback_, nullptr)(message_);
 }
 

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <list>
+#include <memory>
+#include <optional>
 
 #include "base/block.h"
 #include "base/checksum.h"
@@ -35,6 +37,9 @@ constexpr std::uint64_t get_transfer_size(RequestKind kind, Interval range) {
   return kind == RequestKind::kRead || kind == RequestKind::kWrite ? range.end - range.begin : 0;
 }
 
+// Expires when nobody waits for the request's result any more.
+using Requester = std::weak_ptr<const void>;
+
 // A request of an attachment. It is cut into fragments as the window admits them.
 struct GuestRequest {
   VolumeAttachment* attachment = nullptr;  // Null once the request is abandoned.
@@ -51,6 +56,11 @@ struct GuestRequest {
   bool is_prepaid = false;      // The rate limits have been charged for it already.
   std::uint64_t prepayment_bytes =
       0;  // Still to be charged for a later request, before this starts.
+  // A guest's request that is sent as several counts once, with the `extra_bytes` of the others,
+  // which are prepaid and `is_secondary`.
+  bool is_secondary = false;
+  std::uint64_t extra_bytes = 0;
+  std::optional<Requester> requester;  // See VolumeClient::cancel_orphaned_requests.
   TimePoint arrival_time;
   std::uint64_t transfer_size = 0;
   std::uint32_t fragment_count = 0;

@@ -1,7 +1,6 @@
 #include "gateway/parent_reader.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/block.h"
 #include "base/probe.h"
@@ -38,16 +37,16 @@ Buffer concatenate_data(const IoResult& result) {
   return whole;
 }
 
-ByteSpan ParentCache::find_block(Key key) {
+Buffer ParentCache::find_block(Key key) {
   const auto position = positions_.find(key);
   if (position == positions_.end()) {
     return {};
   }
   entries_.splice(entries_.begin(), entries_, position->second);
-  return position->second->second.get_bytes();
+  return position->second->second;
 }
 
-void ParentCache::insert_block(Key key, ByteSpan bytes) {
+void ParentCache::insert_block(Key key, const Buffer& block) {
   if (positions_.contains(key)) {
     return;
   }
@@ -55,7 +54,7 @@ void ParentCache::insert_block(Key key, ByteSpan bytes) {
     positions_.erase(entries_.back().first);
     entries_.pop_back();
   }
-  entries_.emplace_front(key, Buffer::copy_from(bytes));
+  entries_.emplace_front(key, block);
   positions_[key] = entries_.begin();
 }
 
@@ -69,16 +68,16 @@ ParentReader::ParentReader(ParentReaders& parents, VolumeClient& volume,
     : parents_(parents),
       snapshot_id_(parent.snapshot_id()),
       size_bytes_(parent.size_bytes()),
-      reader_(parents, volume, {parent.snapshot_id(), parent.snapshot_index()},
-              [&volume](GuestRequest request) {
-                request.is_prepaid = true;
-                volume.submit_internal_request(std::move(request));
-              }),
-      record_callback_(std::make_shared<Callback>([this] { reader_.find_parent(); })) {
-  volume.add_spec_callback(record_callback_);  // The first record may name a further ancestor.
-}
+      reader_(
+          parents, volume, {parent.snapshot_id(), parent.snapshot_index()},
+          [&volume](GuestRequest request) {
+            request.is_prepaid = true;
+            volume.submit_internal_request(std::move(request));
+          },
+          ViewReader::Role::kParent) {}
 
-void ParentReader::read_uncached(Interval range, Completion completion) {
+void ParentReader::read_uncached(Interval range, const Requester& requester,
+                                 Completion completion) {
   const std::uint64_t end = std::clamp(size_bytes_, range.begin, range.end);
   auto add_zeroes = [&parents = parents_, length = range.end - end,
                      completion = std::move(completion)](IoResult result) mutable {
@@ -88,52 +87,48 @@ void ParentReader::read_uncached(Interval range, Completion completion) {
   if (end == range.begin) {
     parents_.complete_later(std::move(add_zeroes), {});
   } else {
-    reader_.read({range.begin, end}, std::move(add_zeroes));
+    reader_.read({range.begin, end}, requester, std::move(add_zeroes));
   }
 }
 
-void ParentReader::read(Interval range, Completion completion) {
+void ParentReader::read(Interval range, const Requester& requester, Completion completion) {
   constexpr long kUnsharedUseCount = 2;  // ParentReaders and one clone.
   if (weak_from_this().use_count() <= kUnsharedUseCount) {
-    read_uncached(range, std::move(completion));
+    read_uncached(range, requester, std::move(completion));
     return;
   }
-  const Buffer data = Buffer::allocate(range.end - range.begin);
   const Interval blocks{range.begin / kBlockSize, count_blocks(range.end)};
-  const auto copy_block = [data, range](std::uint64_t block, ByteSpan bytes) {
-    const std::uint64_t begin = std::max(range.begin, block * kBlockSize);
-    const std::uint64_t end = std::min(range.end, (block + 1) * kBlockSize);
-    std::memcpy(data.data() + (begin - range.begin), &bytes[begin % kBlockSize], end - begin);
-  };
+  // One buffer for each block. They are joined only at the end, or each ancestor would have one of
+  // the whole length while the read waits.
+  const auto parts = std::make_shared<IoResult>();
   std::vector<std::uint64_t> missing_blocks;
   for (std::uint64_t block = blocks.begin; block < blocks.end; ++block) {
-    if (const ByteSpan bytes = parents_.get_cache().find_block({snapshot_id_, block});
-        bytes.empty()) {
+    if (parts->data.emplace_back(parents_.get_cache().find_block({snapshot_id_, block})).empty()) {
       missing_blocks.push_back(block);
-    } else {
-      copy_block(block, bytes);
     }
   }
+  auto finish = [parts, range, completion = std::move(completion)](IoResult result) mutable {
+    if (result.status == IoStatus::kOk) {
+      result.data = {concatenate_data(std::exchange(*parts, {}))
+                         .slice(range.begin % kBlockSize, range.end - range.begin)};
+    }
+    completion(std::move(result));
+  };
   if (missing_blocks.empty()) {
     count_probe("gateway.parent_cache_hit");
-    parents_.complete_later(std::move(completion), {.data = {data}});
+    parents_.complete_later(std::move(finish), {});
     return;
   }
-  const auto join = join_completions(
-      missing_blocks.size(), [data, completion = std::move(completion)](IoResult result) mutable {
-        result.data = {data};
-        completion(std::move(result));
-      });
+  const auto join = join_completions(missing_blocks.size(), std::move(finish));
   IntervalSet new_blocks;
   for (const std::uint64_t block : missing_blocks) {
-    std::vector<BlockCallback>& callbacks = loading_blocks_[block];
-    if (callbacks.empty()) {
+    std::vector<BlockWaiter>& waiters = loading_blocks_[block].waiters;
+    if (waiters.empty()) {
       new_blocks.add({block, block + 1});
     }
-    callbacks.emplace_back([block, copy_block, join](const IoResult& result, ByteSpan bytes) {
-      if (result.status == IoStatus::kOk) {
-        copy_block(block, bytes);
-      }
+    waiters.emplace_back(requester, [index = block - blocks.begin, parts, join](
+                                        const IoResult& result, const Buffer& data) {
+      parts->data[index] = data;
       join({.status = result.status, .cause = result.cause});
     });
   }
@@ -143,36 +138,51 @@ void ParentReader::read(Interval range, Completion completion) {
 }
 
 void ParentReader::load_blocks(Interval blocks) {
-  const auto finish = [this, blocks](const IoResult& result) {
-    // One damaged block must not fail the readers of its neighbors.
-    if (result.status == IoStatus::kDamaged && blocks.end - blocks.begin > 1) {
-      for (std::uint64_t block = blocks.begin; block < blocks.end; ++block) {
-        load_blocks({block, block + 1});
-      }
-      return;
+  const auto load = std::make_shared<const bool>();
+  for (std::uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    loading_blocks_.at(block).load = load;
+  }
+  read_uncached({blocks.begin * kBlockSize, blocks.end * kBlockSize}, load,
+                [this, blocks](const IoResult& result) { finish_load(blocks, result); });
+}
+
+void ParentReader::finish_load(Interval blocks, const IoResult& result) {
+  // One damaged block must not fail the readers of its neighbors.
+  const bool must_split = result.status == IoStatus::kDamaged && blocks.end - blocks.begin > 1;
+  Buffer data = result.status == IoStatus::kOk ? concatenate_data(result) : Buffer();
+  for (std::uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    const Buffer copy =
+        data.empty() ? data : Buffer::copy_from(data.take_prefix(kBlockSize).get_bytes());
+    if (!copy.empty()) {
+      parents_.get_cache().insert_block({snapshot_id_, block}, copy);
     }
-    Buffer data = result.status == IoStatus::kOk ? concatenate_data(result) : Buffer();
-    for (std::uint64_t block = blocks.begin; block < blocks.end; ++block) {
-      const Buffer bytes = data.empty() ? data : data.take_prefix(kBlockSize);
-      if (!bytes.empty()) {
-        parents_.get_cache().insert_block({snapshot_id_, block}, bytes.get_bytes());
-      }
-      const auto entry = loading_blocks_.extract(block);
-      for (const BlockCallback& callback : entry.mapped()) {
-        callback(result, bytes.get_bytes());
+    if (must_split && loading_blocks_.contains(block)) {
+      load_blocks({block, block + 1});
+    } else if (const auto entry = loading_blocks_.extract(block)) {
+      for (const BlockWaiter& waiter : entry.mapped().waiters) {
+        waiter.callback(result, copy);
       }
     }
-  };
-  read_uncached({blocks.begin * kBlockSize, blocks.end * kBlockSize}, finish);
+  }
+}
+
+void ParentReader::cancel_orphaned_requests() {
+  for (auto entry = loading_blocks_.begin(); entry != loading_blocks_.end();) {
+    std::erase_if(entry->second.waiters,
+                  [](const BlockWaiter& waiter) { return waiter.requester.expired(); });
+    entry = entry->second.waiters.empty() ? loading_blocks_.erase(entry) : std::next(entry);
+  }
+  reader_.cancel_orphaned_requests();
 }
 
 void ParentReader::query_allocation(Interval range, std::uint32_t max_range_count,
-                                    Completion completion) {
+                                    const Requester& requester, Completion completion) {
   if (range.begin >= size_bytes_) {
     parents_.complete_later(std::move(completion), {.examined_length = range.end - range.begin});
     return;
   }
   reader_.query_allocation({range.begin, std::min(range.end, size_bytes_)}, max_range_count,
+                           requester,
                            [completion = std::move(completion)](IoResult result) mutable {
                              completion(translate_deletion(std::move(result)));
                            });

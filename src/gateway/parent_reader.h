@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
@@ -18,9 +19,9 @@ class ParentCache {
 
   explicit ParentCache(std::size_t max_block_count) : max_block_count_(max_block_count) {}
 
-  // Returns an empty span if the block is absent. It is valid until the next insertion.
-  ByteSpan find_block(Key key);
-  void insert_block(Key key, ByteSpan bytes);
+  // Returns an empty buffer if the block is absent.
+  Buffer find_block(Key key);
+  void insert_block(Key key, const Buffer& block);
   void clear();
 
  private:
@@ -41,21 +42,32 @@ class ParentReader : public std::enable_shared_from_this<ParentReader> {
   ParentReader(ParentReaders& parents, VolumeClient& volume, const proto::VolumeParent& parent);
 
   // While several clones use this reader, they share its cache and its reads in progress.
-  void read(Interval range, Completion completion);
-  void read_uncached(Interval range, Completion completion);
-  void query_allocation(Interval range, std::uint32_t max_range_count, Completion completion);
+  void read(Interval range, const Requester& requester, Completion completion);
+  void read_uncached(Interval range, const Requester& requester, Completion completion);
+  void query_allocation(Interval range, std::uint32_t max_range_count, const Requester& requester,
+                        Completion completion);
+  // See ViewReader.
+  void cancel_orphaned_requests();
 
  private:
-  using BlockCallback = std::function<void(const IoResult& result, ByteSpan bytes)>;
+  struct BlockWaiter {
+    Requester requester;
+    std::function<void(const IoResult& result, const Buffer& block)> callback;
+  };
+  struct LoadingBlock {
+    std::shared_ptr<const void> load;  // The requester of the read that includes this block.
+    std::vector<BlockWaiter> waiters;
+  };
 
+  // Each of the blocks must be in loading_blocks_.
   void load_blocks(Interval blocks);
+  void finish_load(Interval blocks, const IoResult& result);
 
   ParentReaders& parents_;
   std::uint64_t snapshot_id_;
   std::uint64_t size_bytes_;
   ViewReader reader_;
-  absl::flat_hash_map<std::uint64_t, std::vector<BlockCallback>> loading_blocks_;
-  std::shared_ptr<Callback> record_callback_;
+  absl::btree_map<std::uint64_t, LoadingBlock> loading_blocks_;
 };
 
 // The ParentReaders of one shard.
@@ -71,6 +83,7 @@ class ParentReaders {
 
   void complete_later(Attachment::Completion completion, IoResult result);
   void append_zeroes(std::uint64_t length, IoResult& result) const;
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   ParentCache& get_cache() { return cache_; }
 
  private:

@@ -43,7 +43,7 @@ bool needs_view(const Fragment& fragment, const proto::VolumeSpec& spec) {
 
 void store_view(const Fragment& fragment, const ViewReply& view) {
   IoResult& result = fragment.request->result;
-  result.has_parent = view.has_parent != 0;
+  result.parent_version = view.parent_version;
   for (std::uint64_t mask = view.unwritten_mask; mask != 0; mask &= mask - 1) {
     const std::uint64_t block = get_block_range(fragment).begin + std::countr_zero(mask);
     result.inherited.add({std::clamp(block * kBlockSize, fragment.range.begin, fragment.range.end),
@@ -179,6 +179,8 @@ bool ReadWindow::store_payload(const Entry& entry, const ReadReply& reply, Buffe
     return false;
   }
   store_view(fragment, *view);
+  fragment.request->result.is_snapshot_hidden |=
+      fragment.request->view.snapshot_id != 0 && reply.is_snapshot_hidden != 0;
   return true;
 }
 

@@ -55,7 +55,7 @@ TEST_F(ReadWindowTest, ReportsAReadAtOnceIfAMemberFailedJustAfterTheLastRequest)
   EXPECT_THAT(reports[0].unreachable_servers(), ElementsAre(std::to_underlying(kMiddle)));
 }
 
-TEST_F(ReadWindowTest, CloneWithADamagedMapIsReportedAsAllocated) {
+TEST_F(ReadWindowTest, OnlyTheLostBlocksOfACloneAreReportedAsAllocated) {
   ASSERT_TRUE(find_volume("disk"));
   record_.mutable_spec()->mutable_parent()->set_volume_id(kVolume + 1);
   push_record();
@@ -67,9 +67,15 @@ TEST_F(ReadWindowTest, CloneWithADamagedMapIsReportedAsAllocated) {
     EXPECT_EQ(query.kind, ReadKind::kChanges);
     reply_to(query, ReplyStatus::kDamaged);
   }
+  const SentRead query = take_read();
+  EXPECT_EQ(query.kind, ReadKind::kAllocation);
+  reply_to(query, ReplyStatus::kOk,
+           {Buffer::copy_from(get_object_bytes(ViewReply{.parent_version = 1})),
+            Buffer::copy_from(get_object_bytes(Interval{0, 2}))});
+  run_for(1ms);
   ASSERT_THAT(get_statuses(), ElementsAre(IoStatus::kOk));
-  EXPECT_THAT(results_.front().allocated, ElementsAre(Interval{0, kMiB}));
-  EXPECT_EQ(results_.front().examined_length, kMiB);
+  EXPECT_THAT(results_.front().allocated, ElementsAre(Interval{0, 2 * kBlockSize}));
+  EXPECT_EQ(results_.front().examined_length, 2 * kBlockSize);
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ bool SnapshotAttachment::prepare_transfer(Access /*access*/, std::uint64_t byte_
     volume.submit_internal_request({.kind = RequestKind::kQueryAllocation,
                                     .remaining_range = {0, kSectorSize},
                                     .prepayment_bytes = byte_count,
+                                    .requester = reader_.get_requester(),
                                     .completion = lifetime_.guard(std::move(defer))});
   }
   return false;
@@ -94,7 +95,7 @@ void SnapshotAttachment::start_request(std::uint64_t offset, std::uint64_t lengt
 
 void SnapshotAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
   start_request(offset, length, std::move(completion), [this](Interval range, Completion finish) {
-    reader_.read(range, std::move(finish));
+    reader_.read(range, reader_.get_requester(), std::move(finish));
   });
 }
 
@@ -115,7 +116,7 @@ void SnapshotAttachment::write_zeroes(std::uint64_t offset, std::uint64_t length
 void SnapshotAttachment::query_allocation(std::uint64_t offset, std::uint64_t length,
                                           std::uint32_t max_range_count, Completion completion) {
   start_request(offset, length, std::move(completion), [&](Interval range, Completion finish) {
-    reader_.query_allocation(range, max_range_count, std::move(finish));
+    reader_.query_allocation(range, max_range_count, reader_.get_requester(), std::move(finish));
   });
 }
 
@@ -123,7 +124,8 @@ void SnapshotAttachment::query_changes(std::uint64_t since_snapshot_id, std::uin
                                        std::uint64_t length, std::uint32_t max_range_count,
                                        Completion completion) {
   start_request(offset, length, std::move(completion), [&](Interval range, Completion finish) {
-    reader_.query_changes(since_snapshot_id, range, max_range_count, std::move(finish));
+    reader_.query_changes(since_snapshot_id, range, max_range_count, reader_.get_requester(),
+                          std::move(finish));
   });
 }
 

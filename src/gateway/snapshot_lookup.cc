@@ -20,7 +20,7 @@ namespace {
 Result<std::vector<SnapshotExport>> select_snapshots(const VolumeClient& client,
                                                      const IoResult& reply, const std::string& name,
                                                      std::uint64_t pinned_id) {
-  const auto table = reply.status == IoStatus::kOk
+  const auto table = reply.status == IoStatus::kOk && !client.is_deleted_for_guests()
                          ? parse_protobuf<proto::SnapshotTable>(concatenate_data(reply))
                          : std::nullopt;
   std::vector<SnapshotExport> snapshots;
@@ -80,16 +80,24 @@ void Gateway::look_up_snapshot(const std::string& name, const proto::ClientIdent
       return;
     }
     VolumeClient& client = *clients_.at(volume->id());
+    auto requester = std::make_shared<const bool>();
     client.submit_internal_request(
         {.kind = RequestKind::kQueryTable,
          .remaining_range = {0, kSectorSize},
          .is_prepaid = true,
+         .requester = requester,
          .completion = [&client, parts, identity, finish](const IoResult& reply) {
            finish(select_snapshots(client, reply, parts.snapshot, identity.pinned_volume_id()));
          }});
-    context_.loop.start_timer(
-        std::max(deadline - context_.loop.get_time(), 0ns),
-        lifetime_.guard([finish, parts] { finish(describe_silent_chain(parts.volume)); }));
+    context_.loop.start_timer(std::max(deadline - context_.loop.get_time(), 0ns),
+                              lifetime_.guard([this, finish, parts, id = volume->id(),
+                                               requester = std::move(requester)]() mutable {
+                                requester = nullptr;
+                                if (VolumeClient* current = find_client(id)) {
+                                  current->cancel_orphaned_requests();
+                                }
+                                finish(describe_silent_chain(parts.volume));
+                              }));
   };
   look_up_volume({parts.volume, reader, deadline, /*accepts_plain_name=*/true}, query_table);
 }

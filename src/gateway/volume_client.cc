@@ -137,6 +137,34 @@ void VolumeClient::submit_internal_request(GuestRequest request) {
   dispatch_requests();
 }
 
+void VolumeClient::cancel_orphaned_requests() {
+  if (internal_ == nullptr) {
+    return;
+  }
+  const auto is_orphaned = [](const GuestRequest& request) {
+    return request.requester && request.requester->expired();
+  };
+  for (GuestRequestList* waiting :
+       {&waiting_reads_, &internal_->prepaid_reads, &internal_->fills}) {
+    for (auto next = waiting->begin(); next != waiting->end();) {
+      if (const auto request = next++; is_orphaned(*request)) {
+        cancel_request(*waiting, request, IoStatus::kInvalid);
+      }
+    }
+  }
+  // Their destructors return memory to other connections, so they run after the loop.
+  std::vector<Attachment::Completion> completions;
+  for (GuestRequestList* list : {&sent_requests_, &cancelled_requests_}) {
+    for (GuestRequest& request : *list | std::views::filter(is_orphaned)) {
+      count_probe("gateway.orphaned_request_cancelled");
+      completions.push_back(std::exchange(request.completion, [](const IoResult&) {}));
+      std::ranges::fill(request.result.data, Buffer());
+      request.remaining_data = {};
+      request.is_metered = false;
+    }
+  }
+}
+
 bool VolumeClient::dispatch_internal_request() {
   if (internal_ == nullptr) {
     return false;
@@ -239,13 +267,17 @@ void VolumeClient::handle_spec_change() {
       cancel_writes(session, spec.is_hidden() ? IoStatus::kDeleted : IoStatus::kReadOnly);
     }
   }
+  run_spec_callbacks();
+  for (VolumeAttachment* attachment : attachments_) {
+    attachment->handle_spec_changed();
+  }
+}
+
+void VolumeClient::run_spec_callbacks() {
   for (const auto& weak_callback : spec_callbacks_) {
     if (const auto callback = weak_callback.lock()) {
       (*callback)();
     }
-  }
-  for (VolumeAttachment* attachment : attachments_) {
-    attachment->handle_spec_changed();
   }
 }
 
@@ -268,6 +300,7 @@ void VolumeClient::handle_deletion() {
     internal_->fill_window.fail_all(IoStatus::kDeleted);
   }
   read_window_.fail_all(IoStatus::kDeleted);
+  run_spec_callbacks();
   dispatch_requests();
 }
 
@@ -525,7 +558,10 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
   }
   Fragment fragment = take_fragment(request, context_.zeroes, window.get_fragment_size());
   if (!request->is_prepaid) {
-    rate_limiter_.consume(fragment.index == 0 ? 1 : 0, fragment.get_transfer_size(), now);
+    const bool is_first = fragment.index == 0;
+    rate_limiter_.consume(is_first ? 1 : 0,
+                          fragment.get_transfer_size() + (is_first ? request->extra_bytes : 0),
+                          now);
   }
   if (!request->has_remaining_range()) {
     sent_requests_.splice(sent_requests_.end(), waiting, request);
@@ -579,11 +615,11 @@ void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::it
     }
     request->attachment->handle_request_finished();
     request->is_metered = (request->kind == RequestKind::kRead || request->is_write()) &&
-                          !request->is_acquisition &&
+                          !request->is_acquisition && !request->is_secondary &&
                           request->result.status != IoStatus::kNeedsParent;
   }
   if (request->is_metered) {
-    meter_.add_request(request->is_write(), request->transfer_size,
+    meter_.add_request(request->is_write(), request->transfer_size + request->extra_bytes,
                        context_.loop.get_time() - request->arrival_time, request->result.status);
   }
   if (request->attachment != nullptr || request->is_probe) {

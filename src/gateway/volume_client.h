@@ -73,12 +73,15 @@ class VolumeClient final : private ClientSession::Handler {
   // For the readers of snapshots. The volume stays in the cache while it has a reference.
   void add_reference();
   void remove_reference();
-  // Takes a valid read, query or fill that belongs to no attachment. Its completion always runs.
+  // Takes a valid read, query or fill that belongs to no attachment.
   void submit_internal_request(GuestRequest request);
+  // Destroys the completions and the data of the requests whose `requester` has expired, and sends
+  // no further fragment of them.
+  void cancel_orphaned_requests();
   // While the result exists, a guest of this volume or of its snapshot `export_id` counts as
   // waiting for a request that is not its own, such as the read of a parent.
   [[nodiscard]] std::shared_ptr<const void> track_wait(VolumeId export_id);
-  // Runs `callback`, if it still exists, after each change of the spec.
+  // Runs `callback`, if it still exists, after each change of the spec, and after the deletion.
   void add_spec_callback(const std::shared_ptr<Callback>& callback);
 
   void restore_session(const proto::ClientRecord& record);
@@ -100,6 +103,7 @@ class VolumeClient final : private ClientSession::Handler {
   void set_member_addresses();
   void save_chain();
   void handle_spec_change();
+  void run_spec_callbacks();
   void handle_deletion();
   void handle_attachments_changed();
   void report_expected_clients();

@@ -307,8 +307,12 @@ void BlockReader::find_changes(const Layers& layers, Interval versions, Interval
       blocks.add(entry.get_range());
     }
   }
-  complete_later(state_.io, std::move(completion),
-                 keep_first_intervals(std::move(blocks), next_block, max_interval_count));
+  AllocatedBlocks result = keep_first_intervals(std::move(blocks), next_block, max_interval_count);
+  if (const auto* lost = std::ranges::find_if(lookup.entries, &MapEntry::is_lost);
+      lost != lookup.entries.end()) {
+    result.first_lost_block = lost->get_begin();
+  }
+  complete_later(state_.io, std::move(completion), std::move(result));
 }
 
 }  // namespace catena

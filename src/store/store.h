@@ -121,6 +121,8 @@ struct AllocatedBlocks {
   // Above range.begin. It is below range.end after a bounded amount of work, or if the next
   // interval would exceed the requested count.
   std::uint64_t next_block = 0;
+  // Only from find_changes: the first block whose newest selected version is lost.
+  std::optional<std::uint64_t> first_lost_block;
 };
 
 struct ReadResult {

@@ -151,7 +151,8 @@ struct ReadReply {
   std::uint64_t block_count = 0;  // With has_commit_index, the replica's commit index instead.
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
-  std::uint8_t reserved = 0;
+  // Only for a ReadView with a snapshot: 1 if only clones may read it, or its since_snapshot_id.
+  std::uint8_t is_snapshot_hidden = 0;
   std::uint8_t has_commit_index = 0;  // Only for kData, whose block count is that of the request.
 };
 static_assert(sizeof(ReadReply) == 40);
@@ -160,7 +161,9 @@ static_assert(sizeof(ReadReply) == 40);
 struct ViewReply {
   // For kData, bit i is set if block `first_block + i` is the parent's. It is zero in the payload.
   std::uint64_t unwritten_mask = 0;
-  std::uint64_t has_parent = 0;  // 1 if the view has one.
+  // 0 if the view has no parent. Otherwise 1 plus the index of the snapshot table, which each
+  // revert changes. Version 0.3.0 sends 1.
+  std::uint64_t parent_version = 0;
 };
 static_assert(sizeof(ViewReply) == 16);
 

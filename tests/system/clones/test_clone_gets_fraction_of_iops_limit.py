@@ -1,14 +1,4 @@
-"""An unaligned write to a clone counts as up to five requests against its IOPS limit.
-
-Promise: only requests over the limit wait.
-
-What goes wrong: a guest whose partition is not aligned to 4 KiB gets a fifth of the limit for its
-first write to a range, and a third for later ones. An ordinary volume gets the whole limit.
-
-Cause: CloneAttachment::submit_write (src/gateway/clone_attachment.cc) makes the two ends of a write
-requests of their own, and write_partial_block sends each again after the fill. None of these is
-`is_prepaid`, so VolumeClient::dispatch_fragment charges each.
-"""
+"""An unaligned write to a clone counts as one request against its IOPS limit."""
 import time
 
 import pytest
@@ -22,7 +12,6 @@ SECTOR_SIZE = 512
 LIMIT_OPTIONS = ["--iops-limit", IOPS_LIMIT, "--burst-seconds", 1]
 
 
-@pytest.mark.open_bug("clone")
 @pytest.mark.parametrize("is_clone", [True, False], ids=["clone", "control"])
 def test_unaligned_writes_get_the_iops_limit(cluster, is_clone):
     create_parent(cluster)

@@ -1,16 +1,4 @@
-"""A connected reader keeps reading a deleted snapshot or volume if the snapshot has a clone.
-
-Promise: the reader of VOLUME@NAME gets EIO once the snapshot is removed, and requests get EIO
-after `volume delete --force`.
-
-What goes wrong: the commands succeed, and the snapshot is no longer listed, but the reader goes on
-for as long as any clone exists, also one of another tenant.
-
-Cause: the deletion only hides the snapshot or the volume. find_versions (src/chain/reader.cc) finds
-hidden snapshots, and VolumeClient::complete_request (src/gateway/volume_client.cc) tests
-`is_hidden` only for requests with an attachment. SnapshotAttachment sends the same requests as a
-ParentReader.
-"""
+"""The reader of a deleted snapshot or volume gets EIO, also if a clone keeps the snapshot."""
 import pytest
 
 from clone_support import PARENT_BLOCK, create_parent, read_first_block
@@ -20,7 +8,6 @@ DELETIONS = {"volume": ["volume", "delete", "parent", "--force"],
              "snapshot": ["snapshot", "delete", "parent@base"]}
 
 
-@pytest.mark.open_bug("snapshot-clone", "volume-clone")
 @pytest.mark.parametrize("has_clone", [True, False], ids=["clone", "control"])
 @pytest.mark.parametrize("deletion", DELETIONS)
 def test_reader_gets_an_error_after_the_deletion(cluster, deletion, has_clone):

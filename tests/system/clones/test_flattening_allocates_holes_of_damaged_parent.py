@@ -1,16 +1,4 @@
-"""One lost block in a parent that is itself a clone makes a flattening allocate the whole volume.
-
-Promise: a flattening copies the inherited blocks, and beside a block that is damaged on every
-copy the rest of the volume works as usual.
-
-What goes wrong: the clone has overwritten the lost block, and inherits one other. The flattening
-writes zeroes over all holes of the parent, so a thin clone takes its whole size on three servers,
-or fills them to 92%. That space is billed and is never freed.
-
-Cause: ViewReader::query_allocation (src/gateway/view_reader.cc) reports the whole requested range
-as allocated if the query for changes meets any lost block. FlattenStep::query_parent asks for the
-whole rest of the volume, and fills all that it is told.
-"""
+"""A flattened clone stays thin if its parent is a clone with a lost block."""
 import mmap
 
 import pytest
@@ -37,7 +25,6 @@ def damage_marked_block(cluster):
     require_condition(cluster.wait_for_health(), "not healthy after the restart")
 
 
-@pytest.mark.open_bug("damaged")
 @pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "control"])
 def test_flattened_clone_stays_thin(cluster, is_damaged):
     create_parent(cluster, SIZE_BYTES)

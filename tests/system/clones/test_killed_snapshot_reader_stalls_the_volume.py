@@ -1,13 +1,4 @@
-"""Promise (docs/nbd.md, Changing a volume that is in use): only requests over a limit wait.
-
-A backup of a snapshot with large requests is killed. The machine's next read of 1 KiB waits for
-over 10 s, although no other client exists. A killed reader of the volume itself delays
-nothing.
-
-Cause: SnapshotAttachment submits its reads and prepayments as internal requests, which belong to
-no attachment, so VolumeClient::abandon_requests never cancels them. They stay ahead in
-waiting_reads_, and are charged to the bandwidth limit.
-"""
+"""The requests of a killed snapshot reader use none of its volume's bandwidth limit."""
 import time
 
 import nbd
@@ -19,7 +10,6 @@ REQUEST_SIZE = 32 << 20
 READ_TIMEOUT = 10
 
 
-@pytest.mark.open_bug("snapshot")
 @pytest.mark.parametrize("export", ["v@s", "v"], ids=["snapshot", "control"])
 def test_killed_reader_uses_no_bandwidth(cluster, export):
     cluster.run_command("volume", "create", "v", "--size", REQUEST_SIZE)

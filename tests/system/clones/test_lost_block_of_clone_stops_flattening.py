@@ -1,14 +1,4 @@
-"""One lost block in a clone's own snapshot stops its flattening, and the parent is blamed.
-
-Promise: beside a block that is damaged on every copy the rest of the volume works, and an
-overwrite ends the damage.
-
-What goes wrong: the guest has overwritten the lost block, and every block of the clone and of its
-parent reads correctly. The flattening never ends: "a block of its parent cannot be read".
-
-Cause: a query for changes fails as a whole if any layer has damage in its range
-(src/chain/reader.cc), and FlattenStep (src/gateway/flatten_step.cc) then gives up.
-"""
+"""A lost block that only a clone's own snapshot holds does not stop its flattening."""
 import pytest
 
 from disk_support import MARKED_BLOCK, damage_marked_block
@@ -16,7 +6,6 @@ from harness import make_block, require_condition, wait_until
 from volume_support import write_volume
 
 
-@pytest.mark.open_bug("damaged")
 @pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "control"])
 def test_flattening_finishes(cluster, is_damaged):
     cluster.run_command("volume", "create", "base", "--size", "1M")

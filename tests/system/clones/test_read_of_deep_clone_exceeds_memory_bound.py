@@ -1,15 +1,4 @@
-"""A read of a clone with 8 ancestors takes over 8 times its reservation in the gateway.
-
-Promise (docs/nbd.md, Memory): reads of clones can take twice their reservation.
-
-What goes wrong: if each ancestor has one block in every 256 KiB, a read of 32 MiB takes about 270
-MiB until its reply is sent. A tenant can build such clones itself, and the budget admits 184 MiB of
-reservations for each thread.
-
-Cause: a server's reply has the whole range, with zeroes for the inherited blocks.
-ViewReader::add_inherited_data (src/gateway/view_reader.cc) keeps slices of it, and so the whole
-buffer, at every level.
-"""
+"""A read of a clone takes at most twice its length in the gateway, with any number of ancestors."""
 import re
 from pathlib import Path
 
@@ -28,7 +17,6 @@ def get_peak_memory(cluster):
     return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * KIB
 
 
-@pytest.mark.open_bug("8_ancestors")
 @pytest.mark.parametrize("ancestor_count", [8, 1], ids=["8_ancestors", "control"])
 def test_read_takes_at_most_twice_its_length(cluster, ancestor_count):
     cluster.run_command("volume", "create", "level0", "--size", SIZE_BYTES)

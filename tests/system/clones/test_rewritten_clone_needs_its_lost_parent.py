@@ -1,16 +1,4 @@
-"""A clone that inherits no block any more cannot be exported or flattened once its parent is lost.
-
-Promise: only inherited blocks fail when the parent's snapshot is gone, and the rest of the clone
-works.
-
-What goes wrong: after a salvage has lost the parent's snapshot, the tenant restores the clone in
-place and so overwrites every block. All reads succeed. But BLOCK_STATUS fails with EIO for every
-range, so `volume export` and `snapshot export` fail for good, and a flattening never ends.
-
-Cause: ViewReader::add_inherited_allocation (src/gateway/view_reader.cc) and
-FlattenStep::query_parent (flatten_step.cc) ask the parent about the whole range, also where the
-clone's changes cover it.
-"""
+"""A clone that inherits no block any more is exported and flattened without its parent."""
 import os
 
 import pytest
@@ -51,7 +39,6 @@ def create_rewritten_clone(cluster, is_parent_lost):
     return data
 
 
-@pytest.mark.open_bug("lost_parent")
 @pytest.mark.parametrize("is_parent_lost", [True, False], ids=["lost_parent", "control"])
 def test_rewritten_clone_is_exported_and_flattened(start_cluster, work_directory, is_parent_lost):
     cluster = start_cluster(SERVER_COUNT)

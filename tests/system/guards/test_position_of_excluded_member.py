@@ -5,8 +5,8 @@ import time
 import pytest
 
 from admin_api import AdminApi
-from exclusion_support import (EXCLUDED_SERVERS, SERVERS, find_volume, get_process_ids, open_exclusion,
-                          send_signal, start_large_zone)
+from exclusion_support import (EXCLUDED_SERVERS, SERVERS, find_volume, get_process_ids,
+                               open_exclusion, send_signal, start_large_zone)
 from harness import BLOCK_SIZE, HEAL_TIMEOUT, require_condition, wait_until
 from metadata_support import require_server_count
 from packet_filter import list_hosts, start_partition

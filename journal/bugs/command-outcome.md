@@ -33,5 +33,8 @@ record from the head's report, because its own change could hide the outcome.
 **Cost.** One more small record for each change that takes several steps, in commits that took place anyway. A creation with `count`
 that runs out of space halfway gets 504 instead of 507. A lost metadata store forgets the keys.
 
+**Why the simulator missed it.** Its model followed the log, its operator sent no key, and no stall outlasted two attempts. It now counts the
+commands that were not refused, and has a phase of long stalls. With the progress dropped between attempts, 8 of 78 seeds failed.
+
 **Tests.** `sim/cluster/command_outcome_test.cc`, `sim/cluster/repeated_request_test.cc`, `src/admin/admin_client_test.cc`,
 `CommitterTest.OutcomeSharesTheCommitOfAChangeWithAnEarlierPosition` and `tests/system/commands/`.

@@ -21,4 +21,6 @@ gateway must have reported since the command. The status names the newest reader
 
 **What remains.** A client that starts on a cut-off gateway between the members' answer and the commit of the deletion is not seen.
 
+With the cached owner trusted again, the simulator's phase of commands fails 4 of 799 seeds.
+
 **Tests.** `sim/cluster/client_guard_test.cc`, and the tests of deletions in `tests/system/guards/`.

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "sim/campaign/clone_check.h"
+#include "sim/campaign/command_check.h"
 #include "sim/campaign/damage_injector.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/healing_check.h"
@@ -153,6 +154,9 @@ class SeedRun {
     }
     if (!is_space_scarce() && random_.draw_chance(0.15)) {
       check_damage();
+    }
+    if (!is_space_scarce() && cluster_.is_format_3_enabled() && random_.draw_chance(0.12)) {
+      check_commands(cluster_, workload_, has_snapshots() ? &snapshots_ : nullptr);
     }
     const MetadataBatch backup = cluster_.get_metadata_cluster().make_snapshot();
     run_faults();

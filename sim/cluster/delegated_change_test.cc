@@ -68,6 +68,16 @@ TEST_P(OneWayFaultTest, ReadsEvictNoHealthyMember) {
   EXPECT_EQ(get_chain(), chain);
 }
 
+TEST_P(OneWayFaultTest, EndOfAFailedLinkThatTheGatewayCannotReachEitherIsEvicted) {
+  std::vector<NodeId> chain = start_with_volume();
+  const NodeId faulty_member = chain[GetParam()];
+  cluster_->get_network().partition(faulty_member, chain[GetParam() == 2 ? 1 : GetParam() + 1]);
+  cluster_->get_network().partition(faulty_member, kFirstGateway);
+  complete_write(kFirstBlock);
+  std::erase(chain, faulty_member);
+  EXPECT_EQ(get_chain(), chain);
+}
+
 INSTANTIATE_TEST_SUITE_P(EachMember, OneWayFaultTest, ::testing::Range(0, 3));
 
 TEST_F(ScenarioTest, LeaderDoesNotRepeatTheActivationsOfADelegatedChange) {

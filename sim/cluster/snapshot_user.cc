@@ -9,6 +9,10 @@ namespace {
 constexpr std::size_t kMaxSnapshotsPerVolume = 6;
 constexpr std::size_t kMaxReaderCount = 4;
 
+bool is_refusal(const Result<admin::Response>& response) {
+  return !response && !may_have_effect(response.error());
+}
+
 // To the guests' history, a revert is one write of the snapshot's values.
 void restore_history(VolumeChecker& checker, const LogModel::View& view) {
   std::vector<Tick> values(checker.get_sector_count(), History::kZeroValue);
@@ -69,22 +73,26 @@ void SnapshotUser::start_random_action(bool may_revert) {
 void SnapshotUser::create_snapshot(GuestVolume& volume) {
   const std::uint64_t number = ++creation_count_;
   const LogModel& model = get_model(volume);
-  submit_command(
-      volume,
-      fmt::format("create_snapshot {{ name: '{}' snapshot: 's{}' request_id: {} }}", volume.name,
-                  number, number),
-      [&model, start_index = model.get_last_index()](const Result<admin::Response>& response) {
-        if (!response) {
-          return;
-        }
-        count_probe("sim.snapshot_created");
-        // So it has each write that was acknowledged before the command, and none after it.
-        const auto entry = model.get_snapshots().find(response->snapshot().id());
-        require(entry != model.get_snapshots().end() &&
-                    (entry->second.index > start_index || !model.is_exact),
-                "snapshot: id={} has not committed after index={}", response->snapshot().id(),
-                start_index);
-      });
+  submit_command(volume,
+                 fmt::format("create_snapshot {{ name: '{}' snapshot: 's{}' request_id: {} }}",
+                             volume.name, number, number),
+                 [this, &volume, &model, number,
+                  start_index = model.get_last_index()](const Result<admin::Response>& response) {
+                   if (is_refusal(response)) {
+                     outcomes_[volume.id].refused_names.insert(fmt::format("s{}", number));
+                   }
+                   if (!response) {
+                     return;
+                   }
+                   count_probe("sim.snapshot_created");
+                   // So it has each write that was acknowledged before the command, and none after
+                   // it.
+                   const auto entry = model.get_snapshots().find(response->snapshot().id());
+                   require(entry != model.get_snapshots().end() &&
+                               (entry->second.index > start_index || !model.is_exact),
+                           "snapshot: id={} has not committed after index={}",
+                           response->snapshot().id(), start_index);
+                 });
 }
 
 void SnapshotUser::delete_snapshot(GuestVolume& volume, std::uint64_t id) {
@@ -92,7 +100,11 @@ void SnapshotUser::delete_snapshot(GuestVolume& volume, std::uint64_t id) {
   submit_command(volume,
                  fmt::format("delete_snapshot {{ name: '{}' snapshot: '{}' snapshot_id: {} }}",
                              volume.name, snapshot.name, id),
-                 [&snapshot](const Result<admin::Response>& response) {
+                 [this, &volume, &snapshot, id](const Result<admin::Response>& response) {
+                   if (is_refusal(response) && !snapshot.is_deleted && !snapshot.is_hidden &&
+                       !pending_volumes_.contains(volume.id)) {
+                     outcomes_[volume.id].kept_ids.insert(id);
+                   }
                    if (response) {
                      count_probe("sim.snapshot_deleted");
                      require(snapshot.is_deleted || snapshot.is_hidden,
@@ -104,19 +116,24 @@ void SnapshotUser::delete_snapshot(GuestVolume& volume, std::uint64_t id) {
 
 void SnapshotUser::revert_volume(GuestVolume& volume, std::uint64_t id, bool stops_guests) {
   LogModel& model = get_model(volume);
-  model.on_revert = [&volume, &model] { restore_history(volume.checker, model.get_live_blocks()); };
+  model.on_revert = [this, &volume, &model] {
+    check_outcomes(volume.id);
+    restore_history(volume.checker, model.get_live_blocks());
+  };
   if (stops_guests) {
     std::ranges::for_each(volume.guests, &Guest::exit);
   }
   OwnershipChecker& ownership = volume.checker.get_ownership();
   ownership.start_command();
+  ++outcomes_[volume.id].max_revert_count;
   submit_command(
       volume,
       fmt::format("revert_snapshot {{ name: '{}' snapshot: '{}' snapshot_id: {} force: true }}",
                   volume.name, model.get_snapshots().at(id).name, id),
-      [=, &volume, &model, &ownership, start = volume.checker.take_tick(),
+      [=, this, &volume, &model, &ownership, start = volume.checker.take_tick(),
        revert_count = model.get_revert_count()](const Result<admin::Response>& response) {
         count_probe(response ? "sim.volume_reverted" : "sim.revert_refused");
+        outcomes_[volume.id].max_revert_count -= is_refusal(response) ? 1 : 0;
         if (response) {
           require(model.get_revert_count() > revert_count,
                   "snapshot: {} is reported as reverted before that has committed", volume.name);
@@ -160,6 +177,30 @@ void SnapshotUser::wait_until_idle() {
           "liveness: snapshot commands or reads do not end, with command_count={}",
           pending_volumes_.size());
   readers_.clear();
+  for (const auto& [id, outcomes] : outcomes_) {
+    check_outcomes(id);
+  }
+}
+
+// A refused command never commits, and a repeated one commits once.
+void SnapshotUser::check_outcomes(VolumeId id) const {
+  const LogModel& model = cluster_.get_monitor().get_model(id);
+  const Outcomes& outcomes = outcomes_.at(id);
+  if (!model.is_exact) {
+    return;
+  }
+  require(model.get_revert_count() <= outcomes.max_revert_count,
+          "command: volume={} has revert_count={}, but only {} commands were not refused", id,
+          model.get_revert_count(), outcomes.max_revert_count);
+  std::set<std::string> names = outcomes.refused_names;
+  for (const auto& [snapshot_id, snapshot] : model.get_snapshots()) {
+    require(names.insert(snapshot.name).second,
+            "command: the creation of {} of volume={} was refused, or has committed twice",
+            snapshot.name, id);
+    require(
+        !outcomes.kept_ids.contains(snapshot_id) || !(snapshot.is_deleted || snapshot.is_hidden),
+        "command: the refused deletion of {} of volume={} has committed", snapshot.name, id);
+  }
 }
 
 void SnapshotUser::create_snapshots() {
@@ -220,11 +261,15 @@ LogModel& SnapshotUser::get_model(const GuestVolume& volume) const {
 
 void SnapshotUser::submit_command(GuestVolume& volume, const std::string& text,
                                   AdminCompletion completion) {
+  Outcomes& outcomes = outcomes_[volume.id];
+  check_outcomes(volume.id);
+  outcomes.kept_ids.clear();
   submit_admin_request(cluster_, parse_admin_request(text),
-                       [this, entry = pending_volumes_.insert(volume.id),
+                       [this, id = volume.id, entry = pending_volumes_.insert(volume.id),
                         completion = std::move(completion)](const auto& response) {
                          pending_volumes_.erase(entry);
                          completion(response);
+                         check_outcomes(id);
                        });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <set>
 
 #include "sim/cluster/admin_client.h"
@@ -37,6 +38,14 @@ class SnapshotUser {
   void delete_snapshots();
 
  private:
+  // What the answers so far allow the log of one volume to contain.
+  struct Outcomes {
+    std::uint64_t max_revert_count = 0;   // One for each command that was not refused.
+    std::set<std::string> refused_names;  // Of creations.
+    std::set<std::uint64_t> kept_ids;  // Their deletion was refused, and no command has followed.
+  };
+
+  void check_outcomes(VolumeId id) const;
   [[nodiscard]] std::vector<GuestVolume*> list_volumes() const;
   [[nodiscard]] LogModel& get_model(const GuestVolume& volume) const;
   void check_listing(const GuestVolume& volume);
@@ -50,6 +59,7 @@ class SnapshotUser {
   Lifetime lifetime_;
   std::uint64_t creation_count_ = 0;
   std::multiset<VolumeId> pending_volumes_;  // Once for each command.
+  std::map<VolumeId, Outcomes> outcomes_;
   std::list<SnapshotReader> readers_;
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/api/admin_tenants.h"
+#include "config/chains/chain_members.h"
 #include "config/common/node_list.h"
 
 namespace catena::config {
@@ -15,13 +16,27 @@ constexpr int kCopyCount = 3;
 constexpr Duration kDeliveryTimeout = 5s;
 constexpr Duration kReminderInterval = 10ms;
 
+// The chain of a deleted volume works until one of its last members has deleted its replica.
+ServerList list_serving_members(const ZoneView& zone, const VolumeState& volume) {
+  if (!volume.record.volume().is_deleted()) {
+    return list_possible_members(zone.chains, volume);
+  }
+  ServerList servers;
+  for (const std::uint32_t server : volume.record.last_members()) {
+    if (!has_delete_order(volume.record.volume(), NodeId{server})) {
+      return {};
+    }
+    servers.push_back(NodeId{server});
+  }
+  return servers;
+}
+
 std::set<NodeId> list_tenant_servers(const ZoneView& zone, const std::string& tenant) {
   std::set<NodeId> servers;
   for (const auto& [id, record] : zone.committed.get_volumes()) {
-    if (record.volume().spec().tenant() == tenant) {
-      for (const proto::Member& member : record.volume().members()) {
-        servers.insert(NodeId{member.server()});
-      }
+    if (const VolumeState* volume =
+            record.volume().spec().tenant() == tenant ? zone.find_volume(id) : nullptr) {
+      std::ranges::copy(list_serving_members(zone, *volume), std::inserter(servers, servers.end()));
     }
   }
   return servers;

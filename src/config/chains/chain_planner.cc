@@ -132,6 +132,18 @@ bool drop_faulty_members(const ChainTable& chains, const VolumeState& volume,
   return survivors.size() != initial_count;
 }
 
+// A partial member that has refused a change for lack of space would refuse each repetition too.
+void drop_avoided_partial_members(const ChainTable& chains, const VolumeState& volume,
+                                  ServerList& survivors) {
+  for (const AvoidedServer& avoided : volume.avoided_servers) {
+    const proto::Member* member = find_member(volume.record.volume(), avoided.server);
+    if (member != nullptr && !member->is_full() && is_avoidance_current(chains, avoided) &&
+        survivors.size() > kMinMemberCount && !list_full_members(volume, survivors).empty()) {
+      drop_unless_required(volume, survivors, avoided.server);
+    }
+  }
+}
+
 // Keeps a member that has made a change fail from being the source of the next one, which is the
 // first of the members with the longest log.
 void demote_avoided_members(const ChainTable& chains, const VolumeState& volume,
@@ -366,6 +378,7 @@ ChainPlan plan_chain_change(const ChainTable& chains, const VolumeState& volume)
   const bool is_complete = std::ssize(survey.survivors) == volume.record.volume().members_size();
   if (is_complete && volume.is_sealed) {
     count_probe("config.sealed_chain_repaired");
+    drop_avoided_partial_members(chains, volume, survey.survivors);
     demote_avoided_members(chains, volume, survey.survivors);
     return {.members = keep_members(volume, survey.survivors)};
   }

@@ -87,6 +87,9 @@ void StallReports::handle_report(NodeId reporter, VolumeState& volume,
       stall.suspects.push_back(suspect);
       stall.evaluation_time = now;
     }
+    if (reporter == NodeId::kNone && std::ranges::count(stall.gateway_suspects, suspect) == 0) {
+      stall.gateway_suspects.push_back(suspect);
+    }
   }
   if (is_from_member) {
     report_links(reporter, volume, report);

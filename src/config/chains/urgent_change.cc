@@ -18,8 +18,8 @@ constexpr Duration kPlanRetryDelay = 500ms;
 void evict_faulty_members(ChainTable& chains, VolumeState& volume) {
   ServerList members = list_stall_suspects(chains, volume);
   for (;;) {
-    const NodeId id =
-        chains.health.find_half_connected_server(members, find_required_member(volume, members));
+    const NodeId id = chains.health.find_half_connected_server(
+        members, find_required_member(volume, members), volume.stall.gateway_suspects);
     if (id == NodeId::kNone) {
       return;
     }

@@ -116,6 +116,13 @@ TEST_F(VolumeControllerTest, EmptiestPartialMemberStaysWhenAllAreShortOfSpace) {
   expect_proposed_members(0, 2);
 }
 
+TEST_F(VolumeControllerTest, IdleSealedChainResumesWithoutAPartialMemberThatHasRefused) {
+  volume_.replicas.at(1).is_full = false;
+  volume_.is_sealed = true;
+  avoid_server(chains_, volume_, get_member(1));
+  expect_proposed_members(0, 2);
+}
+
 TEST_F(VolumeControllerTest, MemberShortOfSpaceStaysWhenTheOtherIsUnreachable) {
   fill_partial_member(1, 90);
   leader_.health.handle_connection_closed(get_member(2));

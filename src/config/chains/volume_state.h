@@ -69,7 +69,8 @@ struct Stall {
   Duration link_delay{};                     // The longest that was reported.
   SpaceDemand demand;                        // As last reported.
   bool is_reported_by_member = false;
-  std::vector<NodeId> suspects;  // Named as unreachable by a reporter.
+  std::vector<NodeId> suspects;          // Named as unreachable by a reporter.
+  std::vector<NodeId> gateway_suspects;  // Those that a gateway has named.
 };
 
 struct AvoidedServer {

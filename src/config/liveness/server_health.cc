@@ -220,11 +220,11 @@ void ServerHealth::handle_link_failure(NodeId reporter, NodeId peer) {
   second.link_failures[reporter] = link;
 }
 
-NodeId ServerHealth::find_half_connected_server(std::span<const NodeId> servers,
-                                                NodeId required) const {
+NodeId ServerHealth::find_half_connected_server(std::span<const NodeId> servers, NodeId required,
+                                                std::span<const NodeId> gateway_suspects) const {
   const TimePoint now = table_.get_time();
   NodeId worst = NodeId::kNone;
-  std::tuple<int, int, std::int64_t, std::size_t, bool> worst_rank;
+  std::tuple<int, int, bool, std::int64_t, std::size_t, bool> worst_rank;
   for (const NodeId server : servers) {
     int chain_count = 0;
     int zone_count = 0;
@@ -240,7 +240,9 @@ NodeId ServerHealth::find_half_connected_server(std::span<const NodeId> servers,
         std::llround(table_.get_server(server).penalty / (kEvictionPenalty + 1));
     // The links of one faulty server are confirmed one after the other.
     const std::size_t reported_count = count_reported_links(table_.get_server(server));
-    if (const std::tuple rank(chain_count, zone_count, eviction_count, reported_count, is_reported);
+    const bool is_suspect = std::ranges::count(gateway_suspects, server) != 0;
+    if (const std::tuple rank(chain_count, zone_count, is_suspect, eviction_count, reported_count,
+                              is_reported);
         server != required && chain_count != 0 && rank >= worst_rank) {
       worst = server;
       worst_rank = rank;

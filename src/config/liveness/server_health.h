@@ -65,9 +65,11 @@ class ServerHealth {
     return slow_server_detector_.make_policy(observer);
   }
   // Returns the one of `servers` whose removal best repairs the failed links among them, or kNone
-  // if there are none. Never returns `required`. Later servers are preferred.
-  [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers,
-                                                  NodeId required) const;
+  // if there are none. Never returns `required`. Of two ends with equally many failed links, one of
+  // `gateway_suspects` is preferred, and otherwise the later.
+  [[nodiscard]] NodeId find_half_connected_server(
+      std::span<const NodeId> servers, NodeId required,
+      std::span<const NodeId> gateway_suspects = {}) const;
   // Returns the servers that recently could not reach `server`, or that it could not reach.
   [[nodiscard]] ServerList list_unlinked_servers(NodeId server) const;
   // Returns the number of its links that were recently reported as failed, confirmed or not.

@@ -158,6 +158,7 @@ void GatewayDirectory::publish_leader(NodeId leader) {
   if (std::exchange(leader_, leader) == leader) {
     return;
   }
+  leader_time_ = loop_.get_time();
   lost_shards_.clear();  // They may only have moved to the leader.
   send_empty_updates();
 }
@@ -251,6 +252,20 @@ std::uint32_t GatewayDirectory::count_shards(NodeId gateway) const {
 
 std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) const {
   return list_gateways_behind([time](const Gateway& shard) { return shard.report_time < time; });
+}
+
+bool GatewayDirectory::may_have_client(NodeId gateway) const {
+  const auto has_client = [&](const auto& entry) {
+    return strip_shard(entry.first) == gateway &&
+           std::ranges::any_of(entry.second.volumes, [&](VolumeId volume) {
+             const auto& subscriber =
+                 *std::ranges::find(subscribers_.at(volume), entry.first, &Subscriber::gateway);
+             return subscriber.is_attached || subscriber.expects_client;
+           });
+  };
+  return !has_reported_since(gateway, leader_time_) || std::ranges::any_of(gateways_, has_client) ||
+         std::ranges::any_of(lost_shards_,
+                             [&](const auto& lost) { return strip_shard(lost.first) == gateway; });
 }
 
 bool GatewayDirectory::has_reported_since(NodeId gateway, TimePoint time) const {

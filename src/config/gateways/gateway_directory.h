@@ -63,6 +63,8 @@ class GatewayDirectory {
   // Returns whether every shard of `gateway` has reported at `time` or later, even if it is down
   // now.
   [[nodiscard]] bool has_reported_since(NodeId gateway, TimePoint time) const;
+  // False if the last reports of all shards of `gateway` had no client of either kind.
+  [[nodiscard]] bool may_have_client(NodeId gateway) const;
   // Returns the gateways that have not reported credentials of `revision` or later.
   [[nodiscard]] std::vector<NodeId> list_outdated_gateways(std::uint64_t revision) const;
 
@@ -119,6 +121,7 @@ class GatewayDirectory {
   Transport& transport_;
   const MetadataState& state_;
   NodeId leader_ = NodeId::kNone;
+  TimePoint leader_time_ = TimePoint::min();  // Of its last change.
   bool is_backlogged_ = false;
   Duration activity_interval_{};
   TimePoint light_volume_expiry_time_ = TimePoint::min();  // See proto::GatewayUpdate::Sharing.

@@ -87,16 +87,19 @@ void add_incident_problem(const ZoneView& zone, const IncidentKind& kind, Volume
   problems.push_back(std::move(problem));
 }
 
-Problem describe_gateway_outage(const ZoneView& zone, std::vector<NodeId> gateways,
-                                TimePoint since) {
+Problem describe_gateway_outage(const ZoneView& zone, std::vector<NodeId> gateways, TimePoint since,
+                                bool may_have_guests) {
+  const std::string effect = may_have_guests ? fmt::format("so the I/O of {} guests waits",
+                                                           gateways.size() == 1 ? "its" : "their")
+                                             : "and had no client at the last report";
   Problem problem{
       .kind = "gateway_unreachable",
-      .severity = Severity::kCritical,
+      .severity = may_have_guests ? Severity::kCritical : Severity::kWarning,
       .reason = fmt::format(
-          "{} {} been unreachable for {}, so the I/O of {} guests waits", format_nodes(gateways),
+          "{} {} been unreachable for {}, {}", format_nodes(gateways),
           gateways.size() == 1 ? "has" : "have",
           format_duration(std::chrono::floor<std::chrono::seconds>(zone.get_time() - since)),
-          gateways.size() == 1 ? "its" : "their"),
+          effect),
       .action =
           fmt::format("Start it on its host. If it was retired, run `catena gateway remove {}`",
                       gateways.front()),
@@ -116,20 +119,25 @@ void add_gateway_problem(const ZoneView& zone, VolumeId only_volume,
   const std::vector<NodeId> attached =
       only_volume == 0 ? std::vector<NodeId>()
                        : list_attached_gateways(zone.chains, zone.get_volume(only_volume));
-  std::vector<NodeId> gateways;
-  TimePoint latest_time = kDistantPast;
+  struct Outage {
+    std::vector<NodeId> gateways;
+    TimePoint latest_time = kDistantPast;
+  };
+  std::map<bool, Outage> outages;  // By whether their guests may wait.
   for (const auto& [id, record] : zone.committed.get_gateways()) {
     const auto entry = zone.guests.gateways.find(id);
     const bool is_relevant = only_volume == 0 || std::ranges::count(attached, id) != 0 ||
                              (entry != zone.guests.gateways.end() &&
                               entry->second.interrupted_volumes.contains(only_volume));
     if (const auto since = is_relevant ? zone.registry.find_outage(id) : std::nullopt) {
-      gateways.push_back(id);
-      latest_time = std::max(latest_time, *since);
+      Outage& outage = outages[only_volume != 0 || zone.gateways.may_have_client(id)];
+      outage.gateways.push_back(id);
+      outage.latest_time = std::max(outage.latest_time, *since);
     }
   }
-  if (!gateways.empty()) {
-    problems.push_back(describe_gateway_outage(zone, std::move(gateways), latest_time));
+  for (auto& [may_have_guests, outage] : outages) {
+    problems.push_back(describe_gateway_outage(zone, std::move(outage.gateways), outage.latest_time,
+                                               may_have_guests));
   }
 }
 

@@ -1,12 +1,4 @@
-"""The level `critical` means that guests wait or get errors, or data is lost (docs/monitoring.md).
-
-A host is emptied of machines and shut down for patching. `status` turns CRITICAL with "gateway-2
-has been unreachable, so the I/O of its guests waits", although the gateway has no client and no
-volume is attached to it. That lasts until the host returns, and hides every warning in the summary.
-
-Cause: `add_gateway_problem` in src/config/status/guest_problems.cc:114 reports every unreachable
-gateway with that reason and level, without a look at its clients.
-"""
+"""An unreachable gateway is critical only if it may have guests."""
 import time
 
 import pytest
@@ -17,7 +9,6 @@ from metadata_support import get_status
 UNREACHABLE_SECONDS = 8
 
 
-@pytest.mark.open_bug("no_client")
 @pytest.mark.parametrize("has_client", [True, False], ids=["control_with_client", "no_client"])
 def test_level_is_critical_only_if_a_guest_waits(cluster, has_client):
     cluster.run_command("volume", "create", "v", "--size", "1M")

@@ -115,6 +115,8 @@ SUITES = {
                        find_simulator_failure),
     "scripted": Suite("scripted_mutations.toml", "sim_cluster_test", "sim_cluster_test", 0,
                       find_scripted_failure),
+    "storage": Suite("storage_mutations.toml", "storage_test", "storage_test", 0,
+                     find_scripted_failure),
     "store": Suite("store_mutations.toml", "store_test", "store_test", 1000, find_store_failure),
 }
 

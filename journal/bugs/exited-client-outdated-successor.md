@@ -9,7 +9,9 @@ disconnect in its socket. The next start read first, and then got EPERM for good
 had written, and the end of its negotiation resumed it regardless.
 
 **Fix.** A backlogged connection also asks the kernel whether any process still has the peer's socket. A new connection waits for
-every disconnecting one that has unread requests, and reads nothing before its start.
+every disconnecting one that has unread requests, and reads nothing before its start. That wait had never had an effect, and at
+first it made a reconnecting owner wait for the held write of a draining connection. It now skips those, and ends after 10 s
+without progress.
 
 **Cost.** A new client waits for the throttled reads of one that has disconnected. A successor on another gateway still cannot
 know of a first write that has not been read.

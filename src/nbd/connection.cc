@@ -19,6 +19,8 @@ constexpr std::size_t kMaxBufferedBytes = 8 * kMiB;
 // A storage server reports at most 16,384 intervals, which are then encoded as extents.
 constexpr std::size_t kMaxBlockStatusBytes = 512 * kKiB;
 
+// How long a client that has left, and whose requests have stalled, delays the start of another.
+constexpr Duration kPredecessorTimeout = 10s;
 constexpr std::size_t kMaxReadAheadBytes = 64 * kKiB;
 // Of replies that were held, and so have no reserved memory.
 constexpr std::size_t kMaxUnreservedReplyBytes = 64 * kKiB;
@@ -155,8 +157,14 @@ bool Connection::must_precede(const Connection& later) const {
   if (phase_ == Phase::kServing && is_paused_ && stream_.is_send_blocked()) {
     return false;  // Only its client can end that.
   }
+  if (is_same_client(state_.identity, later.state_.identity)) {
+    return is_disconnecting();
+  }
+  // A draining client returns, and its held write may wait for `later`.
   const bool may_have_write = may_write_ || (backlog_ != nullptr && backlog_->may_have_requests());
-  return (may_have_write || is_same_client(state_.identity, later.state_.identity)) &&
+  return may_have_write && phase_ != Phase::kDraining &&
+         loop_.get_time() - std::max(completion_time_, later.state_.start_time) <
+             kPredecessorTimeout &&
          is_disconnecting();
 }
 
@@ -446,6 +454,7 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
                                 std::size_t sent_bytes) {
   const Command command = request.command.get();
   --request_count_;
+  completion_time_ = loop_.get_time();
   const std::size_t queued_bytes = stream_.get_queued_bytes();
   if (result.status == IoStatus::kOk) {
     statistics_.get_command(get_guest_command(command))

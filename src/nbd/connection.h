@@ -149,7 +149,8 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool is_stream_closed_ = false;
   bool has_logged_failure_ = false;
 
-  TimePoint resume_time_ = TimePoint::min();  // When reading last resumed after backpressure.
+  TimePoint resume_time_ = TimePoint::min();      // When reading last resumed after backpressure.
+  TimePoint completion_time_ = TimePoint::min();  // Of the last request.
   std::uint64_t received_bytes_ = 0;
   std::uint64_t transferred_bytes_ = 0;  // Of reads and writes; at least a block for each request.
   std::uint64_t backlog_end_ = 0;        // A value of transferred_bytes_.

@@ -5,6 +5,7 @@
 #include <type_traits>
 
 #include "base/probe.h"
+#include "wire/nvme_export.h"
 
 namespace catena {
 namespace {
@@ -78,7 +79,7 @@ void OwnerTable::apply(const Record& record) {
       break;
     case RecordKind::kOpenClient:
       ++state_.client_count;
-      add_client(tag.gateway, tag.keeps_reader_list != 0 ? kMaxReaderListSize : 0);
+      add_client(tag.gateway, tag.process_id, tag.keeps_reader_list != 0 ? kMaxReaderListSize : 0);
       break;
     case RecordKind::kAcquire:
       state_.version = record.index;
@@ -152,6 +153,7 @@ void OwnerTable::fill_status(proto::ReplicaStatus& status) const {
     }
     status.set_has_unlisted_readers(may_be_reader(state_.unlisted_client_number));
     status.set_is_reader_list_full(reader_list_.size() == kMaxReaderListSize);
+    list_export_gateways(status);
     return;
   }
   if (const Session* writer = sessions_->find_writer()) {
@@ -204,14 +206,37 @@ void OwnerTable::end_sessions(LogIndex index) {
     state_.imported_generation = writer->generation;
   }
   for (const NodeId gateway : sessions_->list_attached_gateways()) {
-    add_client(gateway, 0);
+    add_client(gateway, 0, 0);
   }
   sessions_.reset();
 }
 
-void OwnerTable::add_client(NodeId gateway, std::size_t max_list_size) {
-  reader_list_.push_back(
-      std::exchange(state_.newest_client, {.number = state_.client_count, .gateway = gateway}));
+void OwnerTable::list_export_gateways(proto::ReplicaStatus& status) const {
+  absl::InlinedVector<Client, 4> clients{state_.last_writer};
+  const auto is_reader = [this](const Client& client) { return may_be_reader(client.number); };
+  std::ranges::copy_if(reader_list_, std::back_inserter(clients), is_reader);
+  if (is_reader(state_.newest_client)) {
+    clients.push_back(state_.newest_client);
+  }
+  for (const Client& client : clients) {
+    if (is_export_process(client.process_id) && !status.has_unlisted_readers() &&
+        std::ranges::all_of(clients, [&](const Client& other) {
+          return other.gateway != client.gateway || is_export_process(other.process_id);
+        })) {
+      status.add_export_gateways(std::to_underlying(client.gateway));
+    }
+  }
+}
+
+void OwnerTable::add_client(NodeId gateway, std::uint32_t process_id, std::size_t max_list_size) {
+  reader_list_.push_back(state_.newest_client);
+  const bool has_only_exports = is_export_process(process_id) &&
+                                std::ranges::none_of(reader_list_, [&](const Client& client) {
+                                  return client.gateway == gateway &&
+                                         may_be_reader(client.number) &&
+                                         !is_export_process(client.process_id);
+                                });
+  state_.newest_client = {state_.client_count, gateway, has_only_exports ? process_id : 0};
   const auto obsolete = std::ranges::remove_if(reader_list_, [&](const Client& client) {
     return client.gateway == gateway || !may_be_reader(client.number);
   });

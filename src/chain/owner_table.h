@@ -106,7 +106,9 @@ class OwnerTable {
 
  private:
   void end_sessions(LogIndex index);
-  void add_client(NodeId gateway, std::size_t max_list_size);
+  // The entry names `process_id` only if it and the readers that it replaces are NVMe exports.
+  void add_client(NodeId gateway, std::uint32_t process_id, std::size_t max_list_size);
+  void list_export_gateways(proto::ReplicaStatus& status) const;
   [[nodiscard]] bool may_be_reader(std::uint64_t client_number) const;
   void apply_write(const Record& record);
   void apply_attachment(LogIndex index, const OwnerTag& tag);

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "wire/nvme_export.h"
+
 namespace catena {
 namespace {
 
@@ -201,6 +203,28 @@ TEST_F(OwnerTableTest, ReadersBeyondTheLimitAreReportedUntilAWriterOutdatesThem)
   acquire_and_write(open_client());
   EXPECT_EQ(get_status().reader_gateways_size(), 0);
   EXPECT_FALSE(get_status().has_unlisted_readers());
+}
+
+TEST_F(OwnerTableTest, StatusNamesTheGatewaysThatHaveOnlyExportsAsClients) {
+  const auto open_export = [this](NodeId gateway) {
+    apply(OwnerTag{.process_id = kExportProcessBit | 1,
+                   .gateway = gateway,
+                   .kind = RecordKind::kOpenClient,
+                   .keeps_reader_list = 1});
+  };
+  end_sessions();
+  open_client(kFirstGateway);
+  open_export(kSecondGateway);
+  open_export(kFirstGateway);
+  proto::ReplicaStatus status;
+  table_.fill_status(status);
+  EXPECT_THAT(status.export_gateways(), testing::ElementsAre(std::to_underlying(kSecondGateway)));
+
+  acquire_and_write(open_client());
+  open_export(kFirstGateway);
+  status.Clear();
+  table_.fill_status(status);
+  EXPECT_THAT(status.export_gateways(), testing::IsEmpty());
 }
 
 TEST_F(OwnerTableTest, ReadersOfFormat3KeepTheEncodingOfFormat3) {

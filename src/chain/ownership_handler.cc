@@ -195,7 +195,8 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
   const OwnerTable::State& state = table_.get_state();
   switch (request.operation()) {
     case OwnershipRequest::OPEN:
-      append_tag(OwnerTag{.gateway = strip_shard(NodeId{request.gateway()}),
+      append_tag(OwnerTag{.process_id = context_.is_format_4_enabled() ? request.process_id() : 0,
+                          .gateway = strip_shard(NodeId{request.gateway()}),
                           .kind = RecordKind::kOpenClient,
                           .keeps_reader_list = context_.is_format_4_enabled() ? 1U : 0U});
       reply.set_client_number(state.client_count);

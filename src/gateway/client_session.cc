@@ -142,7 +142,9 @@ void ClientSession::send_operation(OwnershipRequest::Operation operation) {
   request.set_operation(operation);
   request.set_client_number(record.client_number());
   request.set_table_version(table_version_);
-  if (operation == OwnershipRequest::IMPORT) {
+  if (operation == OwnershipRequest::OPEN) {
+    request.set_process_id(record.identity().process_id());
+  } else if (operation == OwnershipRequest::IMPORT) {
     request.set_session_client(record.id());
     request.set_process_id(record.identity().process_id());
     request.set_session_generation(record.generation());

@@ -36,6 +36,13 @@ std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const Vo
   if (volume.has_unlisted_readers) {
     std::ranges::for_each(directory.list_unreported_gateways(volume.reader_time), add_gateway);
   }
+  // An export is a client only until its deletion.
+  const auto& exports = volume.record.volume().spec().export_table().exports();
+  if (std::ranges::count(exports, 0, &proto::NvmeExport::snapshot_id) == 0) {
+    std::erase_if(gateways, [&](NodeId gateway) {
+      return std::ranges::count(volume.export_gateways, gateway) != 0;
+    });
+  }
   return gateways;
 }
 
@@ -70,6 +77,10 @@ void apply_session_report(const ChainTable& chains, VolumeState& volume, NodeId 
     volume.reader_gateways.clear();
     std::ranges::copy(reader_gateways, std::back_inserter(volume.reader_gateways));
     volume.reader_time = chains.get_time();
+  }
+  volume.export_gateways.clear();
+  for (const std::uint32_t gateway : status.export_gateways()) {
+    volume.export_gateways.push_back(NodeId{gateway});
   }
   volume.newest_reader_number = status.newest_reader_number();
   volume.has_unlisted_readers = status.has_unlisted_readers();

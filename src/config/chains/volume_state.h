@@ -125,6 +125,7 @@ struct VolumeState {
   bool has_unlisted_readers = false;
   bool is_reader_list_full = false;
   std::uint64_t newest_reader_number = 0;
+  absl::InlinedVector<NodeId, 2> export_gateways;  // See ReplicaStatus.
   // When a certain member has last sent a status, and when one has sent one that was sure to
   // include every committed record. See list_certain_members.
   TimePoint member_report_time = kDistantPast;

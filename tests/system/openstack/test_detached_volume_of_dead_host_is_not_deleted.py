@@ -1,17 +1,4 @@
-"""Promise (docs/openstack.md, Operations; docs/nvme.md, Ownership): a detach ends the host's export
-even if that host is unreachable, an export is a client only until its deletion, and only "a volume
-that still has a client is not deleted".
-
-A compute host dies, and its instance is deleted. The detach succeeds and the volume has no export,
-but each deletion takes 30 s and returns it to `available`, for as long as the host is down.
-Cinder's forced deletion does the same. After a migration without a write, any host of the zone that
-is down has this effect.
-
-Cause: check_unreported_clients (src/config/chains/attachments.cc) refuses because the lost
-gateway's last report had a client, or because the chain has had readers on several gateways.
-Neither knows that those clients were exports which have since been deleted. The driver never sends
-`force`.
-"""
+"""A detached volume is deleted while its former host, or any other, is down."""
 import pytest
 
 from catena_cinder.api_client import ApiClient, ApiError, ClusterFile
@@ -30,7 +17,6 @@ def stop_gateway(cluster, gateway):
                    REPORT_TIMEOUT), f"status does not report {gateway}")
 
 
-@pytest.mark.open_bug("dead_host")
 @pytest.mark.parametrize("is_host_dead", [True, False], ids=["dead_host", "control"])
 def test_volume_is_deleted_after_its_detach(cloud, is_host_dead):
     cluster = cloud.cluster

@@ -8,6 +8,7 @@ from .api_client import Json
 
 # Cinder stores the connector with an attachment, and passes it again to end the connection.
 EXPORT_HOST_KEY = "catena_export_host"
+IS_REPEATED_KEY = "catena_is_repeated"
 ATTACHMENT_STATUSES = {"reserved", "attaching", "in-use", "detaching"}
 
 
@@ -16,6 +17,8 @@ class Connection:
     export_host: str
     is_for_instance: bool
     is_new: bool  # An existing export of `export_host` is left over from a failed connection.
+    # It updates an attachment, or is a further connection that will be terminated by itself.
+    is_repeated: bool = False
 
 
 def get_internal_host(host: str) -> str:
@@ -36,5 +39,23 @@ def describe_connection(volume: Any, connector: Json) -> Connection:
               if not attachment.connector}
     if "reserved" not in states and volume.status not in ATTACHMENT_STATUSES:
         return Connection(get_internal_host(host), is_for_instance=False, is_new=True)
-    return Connection(host, is_for_instance=True,
-                      is_new=states <= {"reserved"} and count_attachments(volume, host) == 0)
+    is_attached = count_attachments(volume, host) > 0
+    return Connection(host, is_for_instance=True, is_new=not is_attached and states <= {"reserved"},
+                      is_repeated=is_attached and not states)
+
+
+def list_ended_hosts(volume: Any, connector: Json, export_hosts: list[str]) -> list[str]:
+    """Returns the hosts of the exports that end with the connection."""
+    host = connector["host"]
+    internal_host = get_internal_host(host)
+    if EXPORT_HOST_KEY in connector:
+        is_internal = connector[EXPORT_HOST_KEY] == internal_host
+    else:
+        is_internal = internal_host in export_hosts and not any(
+            (attachment.connector or {}).get(IS_REPEATED_KEY)
+            for attachment in volume.volume_attachment)
+    if is_internal:
+        return [internal_host]
+    if count_attachments(volume, host) > 1:
+        return []  # Another one still uses the export.
+    return [host, internal_host] if internal_host in export_hosts else [host]

@@ -6,13 +6,15 @@ from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
-from cinder import exception
+from cinder import context as cinder_context
+from cinder import exception, objects
 from cinder.volume import configuration, driver, volume_types
 from oslo_config import cfg
 
 from .api_client import ApiClient, ApiError, ClusterFile, Json
-from .backend import Backend, NewVolume, ignore_status, list_exports
-from .connections import EXPORT_HOST_KEY, count_attachments, describe_connection, get_internal_host
+from .backend import PRIVATE_SNAPSHOT_PREFIX, Backend, NewVolume, ignore_status, list_exports
+from .connections import (EXPORT_HOST_KEY, IS_REPEATED_KEY, describe_connection, get_internal_host,
+                          list_ended_hosts)
 from .failed_creations import start_cleanup
 from .limits import convert_qos_specs
 
@@ -128,6 +130,11 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
         if not volume.host:  # Cinder has rescheduled its creation.
             start_cleanup(self._backend, volume.id, volume.name)
             return
+        if volume.source_volid and not volume.launched_at:  # Its creation has failed.
+            with contextlib.suppress(exception.VolumeNotFound):
+                source = objects.Volume.get_by_id(cinder_context.get_admin_context(),
+                                                  volume.source_volid)
+                self._backend.delete_snapshot(source.name, PRIVATE_SNAPSHOT_PREFIX + volume.name)
         try:
             self._backend.delete_volume(volume.name)
         except ApiError as error:
@@ -170,6 +177,11 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
         export = self._backend.create_export(
             volume.name, connection.export_host, is_new=connection.is_new,
             may_take_over=connection.is_for_instance)
+        if connection.is_repeated:
+            # Its termination then ends this export instead of the attachment's.
+            self._backend.create_export(volume.name, get_internal_host(connector["host"]),
+                                        may_take_over=False)
+            connector[IS_REPEATED_KEY] = "true"
         connector[EXPORT_HOST_KEY] = connection.export_host
         return self._describe_export(export)
 
@@ -179,9 +191,10 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
         if not connector:
             self._backend.delete_exports(volume.name, None)
             return
-        host = connector.get(EXPORT_HOST_KEY) or self._find_export_host(volume, connector["host"])
-        if count_attachments(volume, host) <= 1:  # Otherwise another one still uses the export.
-            self._backend.delete_exports(volume.name, host)
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            exports = list_exports(self._backend.get_volume(volume.name))
+            for host in list_ended_hosts(volume, connector, [entry["host"] for entry in exports]):
+                self._backend.delete_exports(volume.name, host)
 
     @convert_errors()
     def initialize_connection_snapshot(self, snapshot: Snapshot, connector: Json,
@@ -205,14 +218,6 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def remove_export(self, context: Context, volume: Volume) -> None:
         pass
-
-    def _find_export_host(self, volume: Volume, host: str) -> str:
-        """For a connector that was not stored. Cinder's own connection is the later one."""
-        with ignore_status(HTTPStatus.NOT_FOUND):
-            for export in list_exports(self._backend.get_volume(volume.name)):
-                if export["host"] == get_internal_host(host):
-                    return get_internal_host(host)
-        return host
 
     def _describe_export(self, export: Json) -> Json:
         return {"driver_volume_type": "nvmeof",

@@ -8,7 +8,8 @@
 volume.
 
 **Fix.** Such a deletion, which has no host, waits in a thread until Cinder's database shows that all attempts have failed. The
-request id also covers the size and the source.
+request id also covers the size and the source. The deletion of a clone that was never created also deletes the snapshot that a
+crash may have left for it.
 
 **Options.** A lock cannot stop a deletion that the API has accepted. Deleting when the volume became available without our
 provider id would also delete one whose state an operator had reset.

@@ -1,4 +1,6 @@
 """Cinder services for which the test makes Nova's calls."""
+import contextlib
+import sqlite3
 import urllib.error
 
 import raw_nvme
@@ -57,6 +59,14 @@ class Cloud(CinderCloud):
         require_condition(wait_until(lambda: get_status() != transient_status, STATUS_TIMEOUT),
                           f"volume_id={volume_id} is {transient_status} after {STATUS_TIMEOUT} s")
         return get_status()
+
+    def update_record(self, volume_id, **fields):
+        """Changes the volume in Cinder's database."""
+        assignments = ", ".join(f"{name} = ?" for name in fields)
+        with contextlib.closing(sqlite3.connect(self.directory / "cinder.sqlite")) as database:
+            database.execute(f"UPDATE volumes SET {assignments} WHERE id = ?",
+                             (*fields.values(), volume_id))
+            database.commit()
 
     def find_log_lines(self, text):
         return [line for line in (self.directory / "log").read_text().splitlines() if text in line]

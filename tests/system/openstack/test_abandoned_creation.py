@@ -1,4 +1,4 @@
-"""The volume of a creation whose attempts have all failed is deleted."""
+"""What a failed creation has left in Catena is deleted."""
 import pytest
 
 import cinder_cloud
@@ -28,3 +28,16 @@ def test_failed_creation_leaves_no_volume(cloud):
     require_condition(status == "error", f"the creation has ended with status={status}")
 
     assert wait_until(lambda: not cluster.run_json("volume", "list"), HEAL_TIMEOUT)
+
+
+def test_deletion_of_an_interrupted_clone_deletes_its_snapshot(cloud):
+    """The test makes the state in which a crash of the volume service leaves both."""
+    source_id = cloud.create_volume()
+    clone_id = cloud.create_volume(source_volid=source_id)
+    cloud.cluster.run("snapshot", "create", f"volume-{source_id}@clone-volume-{clone_id}")
+    cloud.update_record(clone_id, status="error", launched_at=None)
+
+    cloud.delete_resource("volume", clone_id)
+
+    snapshots = cloud.cluster.run_json("snapshot", "list", f"volume-{source_id}")
+    assert not [snapshot for snapshot in snapshots if clone_id in snapshot["name"]]

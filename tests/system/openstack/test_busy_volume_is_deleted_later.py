@@ -1,13 +1,4 @@
-"""Promise (docs/openstack.md, Operations): a deletion that Cinder reports as refused has not
-deleted the volume; each operation is safe to repeat.
-
-A volume that has a clone is deleted while its chain is stalled. The driver reports VolumeIsBusy, so
-Cinder shows the volume as `available` again, and keeps it. When the chain returns, Catena deletes
-it. The `available` volume cannot be attached, and its data is gone.
-
-Cause: the API answers 422 both for a volume with a client and for one that "is deleted once its
-chain works" (start_volume_deletion in src/config/api/admin_volumes.cc). CatenaDriver.delete_volume
-turns each 422 into VolumeIsBusy.
+"""A volume that Cinder shows as available again has not been deleted, although its chain stalled.
 """
 import pytest
 
@@ -16,7 +7,6 @@ from harness import make_block, require_condition, wait_until
 DELETION_TIMEOUT = 10
 
 
-@pytest.mark.open_bug("stalled_chain")
 @pytest.mark.parametrize("is_chain_stalled", [True, False], ids=["stalled_chain", "control"])
 def test_available_volume_exists(cloud, is_chain_stalled):
     cluster = cloud.cluster

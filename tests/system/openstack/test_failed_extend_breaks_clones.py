@@ -1,15 +1,4 @@
-"""Promise (docs/openstack.md, Operations): extend acts on the volume, each operation is safe to
-repeat, and a volume or snapshot can be cloned.
-
-An extend from 1 to 3 GiB fails while the volume's chain is stalled for 8 s. Cinder keeps the size 1
-GiB and returns the quota, and the operator resets the state. But Catena grows the volume when the
-chain returns. From then on each clone of the volume and each volume from one of its snapshots
-fails, which includes the temporary volume of a backup, and so does an extend to 2 GiB.
-
-Cause: the API answers 422 and keeps pending_size_bytes (start_volume_update in
-src/config/api/admin_volumes.cc). Backend.update_volume treats that as a final failure after 8 s,
-and the driver later sends Cinder's smaller size with each clone (driver.py, _describe_new_volume).
-"""
+"""A volume can be cloned after an extension during which its chain stalled."""
 import pytest
 
 from cluster import GIB
@@ -21,7 +10,6 @@ def create_copy(cloud, **source):
     return cloud.wait_for_result(volume_id, "creating")
 
 
-@pytest.mark.open_bug("stalled_chain")
 @pytest.mark.parametrize("is_chain_stalled", [True, False], ids=["stalled_chain", "control"])
 def test_volume_can_be_cloned_after_an_extend(cloud, is_chain_stalled):
     cluster = cloud.cluster

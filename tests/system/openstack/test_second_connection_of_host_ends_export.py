@@ -1,20 +1,11 @@
 """Cinder's own connection on an instance's host, as for an image upload, leaves that instance its
 export.
 """
-import contextlib
-import sqlite3
-
 import pytest
 
 import raw_nvme
 from harness import make_block, require_condition
 from nvme_support import try_write
-
-
-def set_status(cloud, volume_id, status):
-    with contextlib.closing(sqlite3.connect(cloud.directory / "cinder.sqlite")) as database:
-        database.execute("UPDATE volumes SET status = ? WHERE id = ?", (status, volume_id))
-        database.commit()
 
 
 def test_upload_has_an_export_of_its_own(cloud):
@@ -23,7 +14,7 @@ def test_upload_has_an_export_of_its_own(cloud):
     attachment = cloud.attach_volume(volume_id, "gateway-1")
     attachment.controller.write(make_block("a"))
 
-    set_status(cloud, volume_id, "uploading")
+    cloud.update_record(volume_id, status="uploading")
     path, body = f"volumes/{volume_id}/action", {"connector": attachment.connector}
     connection = cloud.call("POST", path, {"os-initialize_connection": body})["connection_info"]
     controller = raw_nvme.Controller(
@@ -35,7 +26,18 @@ def test_upload_has_an_export_of_its_own(cloud):
     assert len(cloud.cluster.run_json("nvme", "list")) == 1
 
 
-@pytest.mark.open_bug("same_host")
+@pytest.mark.parametrize("is_updated", [False, True], ids=["plain", "updated_attachment"])
+def test_forced_detach_with_a_connector_ends_the_export(cloud, is_updated):
+    volume_id = cloud.create_volume()
+    attachment = cloud.attach_volume(volume_id, "gateway-1")
+    if is_updated:
+        cloud.call("PUT", attachment.path, {"attachment": {"connector": attachment.connector}})
+        cloud.call("POST", f"{attachment.path}/action", {"os-complete": None})
+    cloud.run_action(volume_id, "os-force_detach", "available", connector=attachment.connector,
+                     attachment_id=attachment.path.split("/")[1])
+    assert cloud.cluster.run_json("nvme", "list") == []
+
+
 @pytest.mark.parametrize("cinder_host", ["host-of-gateway-1", "host-of-gateway-2"],
                          ids=["same_host", "control"])
 def test_instance_writes_after_cinder_has_connected(cloud, cinder_host):

@@ -143,12 +143,33 @@ void ClientTable::restore_session(const ClientRecord& record) {
   });
   ClientSession& session = *sessions_.emplace(successor, context_, volume_, handler_, record);
   session.mark_restored();
+  if (volume_.is_deleted()) {
+    session.handle_deletion();
+  }
   if (!is_identified(record.identity())) {
     session.record.set_state(ClientRecord::ENDED);
   }
   session.is_interrupted = session.was_disconnected =
       session.record.state() == ClientRecord::ATTACHED;
   watch_process(session);
+}
+
+std::vector<ClientRecord> ClientTable::take_idle_records() {
+  std::vector<ClientRecord> records;
+  sessions_.remove_if([&](const ClientSession& session) {
+    const bool is_idle = session.exit_callback != nullptr && session.reference_count == 0;
+    if (is_idle) {
+      records.push_back(session.record);
+    }
+    return is_idle;
+  });
+  return records;
+}
+
+bool ClientTable::has_connected_export() const {
+  return std::ranges::any_of(sessions_, [](const ClientSession& session) {
+    return session.connection_count > 0 && is_export(session);
+  });
 }
 
 ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {

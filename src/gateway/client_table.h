@@ -19,7 +19,7 @@ class ClientTable {
   ClientTable(GatewayContext& context, const proto::Volume& volume, ClientSession::Handler& handler)
       : context_(context), volume_(volume), handler_(handler), removal_timer_(context.loop) {}
 
-  // Oldest first. No session is removed inside a call of this class.
+  // Oldest first. Only take_idle_records removes a session inside its call.
   std::list<ClientSession>& get_sessions() { return sessions_; }
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
   // Returns whether a connection of `identity` may be a reconnect to this volume.
@@ -40,6 +40,11 @@ class ClientTable {
   proto::OwnerQuery::State check_owner(std::uint64_t client_number);
 
   void restore_session(const proto::ClientRecord& record);
+  // For a deleted volume. Removes the sessions that only wait for their process, but not their
+  // saved records.
+  std::vector<proto::ClientRecord> take_idle_records();
+  // Returns whether an NVMe host is connected.
+  [[nodiscard]] bool has_connected_export() const;
   ClientSession& add_connection(const proto::ClientIdentity& identity);
   void remove_connection(ClientSession& session, DisconnectReason reason);
   // Advances every session, and schedules the removal of those that have ended.

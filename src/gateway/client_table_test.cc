@@ -178,6 +178,21 @@ TEST_F(ClientTableTest, RefusedWriteOfAKilledOwnerDoesNotDelayItsRelease) {
   take_ownership_request(OwnershipRequest::RELEASE);
 }
 
+TEST_F(ClientTableTest, ProcessIsLookedForOnceForAllOfItsVolumes) {
+  for (VolumeId id = kVolume; id < kVolume + 100; ++id) {
+    record_.mutable_spec()->set_id(id);
+    identity_.set_pinned_volume_id(id);
+    const auto attachment = attach_volume();
+    attachment->mark_socket_closed();
+  }
+  client_store_.process_check_count = 0;
+  run_for(1s);
+  EXPECT_EQ(client_store_.process_check_count, 4);
+  client_store_.exited_processes.insert(identity_.process());
+  run_for(1s);
+  EXPECT_THAT(client_store_.records, IsEmpty());
+}
+
 TEST_F(ClientTableTest, FormerNameOpensARenamedVolumeOnlyForAPinnedReconnect) {
   auto attachment = attach_volume();
   attachment->mark_socket_closed();

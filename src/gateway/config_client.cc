@@ -274,6 +274,7 @@ void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& upda
   activity_interval_ = Duration(update.activity_interval_ns());
   set_leader(NodeId{update.leader()});
   if (sender == leader_) {
+    leader_update_time_ = update_time_;
     sharing_.handle_leader_update(update, update_time_);
   }
   if (is_request_in_flight_ && update.request_id() == request_id_) {

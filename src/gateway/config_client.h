@@ -74,6 +74,10 @@ class ConfigClient {
   // Returns whether the leader still has many earlier reports to act on.
   [[nodiscard]] bool is_leader_backlogged() const { return loop_.get_time() < backlog_end_time_; }
 
+  [[nodiscard]] Duration get_leader_silence() const {
+    return loop_.get_time() - leader_update_time_;
+  }
+
   void handle_update(NodeId sender, const proto::GatewayUpdate& update);
   void handle_connection_closed(NodeId peer);
 
@@ -137,6 +141,7 @@ class ConfigClient {
   NodeId leader_ = NodeId::kNone;  // As last reported.
   TimePoint leader_time_;          // When the replica last named a leader, or was chosen.
   TimePoint update_time_;          // When the replica last sent anything.
+  TimePoint leader_update_time_ = loop_.get_time();
   TimePoint backlog_end_time_ = TimePoint::min();
   NodeId probed_replica_ = NodeId::kNone;
   TimePoint next_probe_time_;

@@ -27,6 +27,7 @@ constexpr Duration kLookupTimeout = 25s;
 constexpr Duration kCachedLookupTimeout = 200ms;
 constexpr Duration kEvictionInterval = 1min;
 constexpr Duration kCacheLifetime = 1h;
+constexpr Duration kRefreshInterval = 5s;
 // The saved credentials apply if the config service has sent none by then. The servers of the
 // restored volumes have meanwhile relayed the later revocations.
 constexpr Duration kSavedCredentialsDelay = 2s;
@@ -58,13 +59,16 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
       config_(loop, transport, std::move(options.config_replicas), *this, options.shard_count),
       context_{loop,         transport,    monitor_,         config_.get_sharing(),
                client_store, options.node, allocate_zeroes()},
+      deleted_clients_(context_.processes,
+                       std::bind_front(&Gateway::restore_deleted_session, this)),
       parents_(std::make_unique<ParentReaders>(loop, context_.zeroes,
                                                std::bind_front(&Gateway::get_client_by_id, this))),
       progress_timer_(loop),
       eviction_timer_(loop),
       connection_keeper_(loop, transport),
       connection_timer_(loop),
-      credentials_timer_(loop) {
+      credentials_timer_(loop),
+      refresh_timer_(loop) {
   transport.set_handler(this);
   restore_sessions();
   credentials_timer_.start(kSavedCredentialsDelay, [this] {
@@ -74,6 +78,7 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
   });
   evict_unused_volumes();
   connect_to_members();
+  refresh_exported_volumes();
 }
 
 Gateway::~Gateway() = default;
@@ -107,6 +112,32 @@ void Gateway::restore_sessions() {
     get_client_by_id(volume);
   }
   context_.processes.schedule_check();
+}
+
+void Gateway::restore_deleted_session(const proto::ClientRecord& record) {
+  VolumeClient* client = find_client(record.volume().id());
+  if (client == nullptr) {
+    proto::Volume volume;
+    *volume.mutable_spec() = record.volume();
+    volume.set_is_deleted(true);
+    client = &add_client(volume);
+  }
+  volume_ids_[record.volume().name()].insert(record.volume().id());
+  client->restore_session(record);
+}
+
+// An NVMe host sends no request beyond the size that it knows, and no write to a read-only
+// namespace. Without the config leader, only the chain can tell that these have changed.
+void Gateway::refresh_exported_volumes() {
+  if (config_.get_leader_silence() >= kRefreshInterval) {
+    for (const VolumeId volume : list_volume_ids()) {
+      if (VolumeClient& client = *clients_.at(volume);
+          client.get_clients().has_connected_export()) {
+        client.probe_chain(nullptr);
+      }
+    }
+  }
+  refresh_timer_.start(kRefreshInterval, [this] { refresh_exported_volumes(); });
 }
 
 // Its record comes with the subscription, or until then from the ClientStore.
@@ -155,10 +186,12 @@ void Gateway::look_up_volume(const Lookup& lookup, LookupCallback callback) {
     }));
     return;
   }
+  deleted_clients_.restore_records(lookup.name);
   const bool is_cached = find_named_client(lookup.name, lookup.identity) != nullptr;
   config_.look_up_volume(
       lookup.name, lookup.identity.tenant(), is_cached ? kCachedLookupTimeout : kConfigTimeout,
       [this, lookup, callback = std::move(callback)](Status status) mutable {
+        deleted_clients_.restore_records(lookup.name);
         VolumeClient* client = find_named_client(lookup.name, lookup.identity);
         const bool is_bound = find_bound_client(lookup.name, lookup.identity) != nullptr;
         if (!status && (client == nullptr || (!is_bound && !is_retryable(status)))) {
@@ -593,6 +626,13 @@ void Gateway::evict_unused_volumes() {
   std::erase_if(snapshot_exports_,
                 [&](const auto& entry) { return entry.second.first < now - kEvictionInterval; });
   parents_->evict_unused_readers();
+  for (const VolumeId volume : list_volume_ids()) {
+    if (VolumeClient& client = *clients_.at(volume); client.is_deleted()) {
+      for (const proto::ClientRecord& record : client.get_clients().take_idle_records()) {
+        deleted_clients_.add_record(record);
+      }
+    }
+  }
   absl::erase_if(clients_, [&](const auto& entry) {
     const auto& [volume, client] = entry;
     const TimePoint unused_since = client->get_unused_since();

@@ -16,6 +16,7 @@
 #include "gateway/attachment.h"
 #include "gateway/config_client.h"
 #include "gateway/connection_keeper.h"
+#include "gateway/deleted_volume_clients.h"
 #include "gateway/gateway_context.h"
 #include "gateway/server_monitor.h"
 #include "gateway/volume_directory.h"
@@ -117,6 +118,8 @@ class Gateway final : public VolumeDirectory,
   void connect_to_members();
   VolumeClient& add_client(const proto::Volume& record);
   void restore_sessions();
+  void restore_deleted_session(const proto::ClientRecord& record);
+  void refresh_exported_volumes();
   void apply_credentials(const proto::GatewayUpdate::Credentials& credentials);
   void start_progress_timer();
   void check_progress();
@@ -135,7 +138,8 @@ class Gateway final : public VolumeDirectory,
 
   absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeClient>> clients_;
   absl::flat_hash_map<std::string, absl::btree_set<VolumeId>>
-      volume_ids_;                      // By every name that they had.
+      volume_ids_;  // By every name that they had.
+  DeletedVolumeClients deleted_clients_;
   std::vector<VolumeId> busy_volumes_;  // Those that had an unanswered message recently.
   std::unique_ptr<ParentReaders> parents_;
   // By snapshot id, the results of recent lookups and when each was made.
@@ -148,6 +152,7 @@ class Gateway final : public VolumeDirectory,
   ConnectionKeeper connection_keeper_;
   Timer connection_timer_;
   Timer credentials_timer_;
+  Timer refresh_timer_;
   Lifetime lifetime_;
 };
 

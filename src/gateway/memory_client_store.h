@@ -50,6 +50,7 @@ class MemoryClientStore final : public ClientStore {
   Format load_zone_format() override { return zone_format; }
   void save_zone_format(Format format) override { zone_format = format; }
   bool is_process_running(const std::string& process) override {
+    ++process_check_count;
     return !exited_processes.contains(process);
   }
   void find_forks(const proto::ClientIdentity& /*client*/, ForksCallback callback) override {
@@ -65,6 +66,7 @@ class MemoryClientStore final : public ClientStore {
   Credentials credentials;
   Format zone_format = Format::k2;
   std::set<std::string> exited_processes;
+  std::size_t process_check_count = 0;
   std::vector<proto::ClientIdentity> forks;
 };
 

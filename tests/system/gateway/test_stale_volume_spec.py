@@ -3,6 +3,7 @@ import pytest
 
 from harness import BLOCK_SIZE, HELD_REQUEST_TIMEOUT, make_block, wait_until
 from packet_filter import list_hosts, start_partition
+from raw_nvme import SECTOR_SIZE, Controller
 
 MIB = 1 << 20
 
@@ -53,3 +54,13 @@ def test_export_contains_whole_resized_volume(cluster, is_partitioned):
     if cluster.try_command(*export_arguments):
         assert image_path.stat().st_size == 32 * MIB, "the export succeeded, but is truncated"
         assert image_path.read_bytes()[24 * MIB:][:BLOCK_SIZE] == make_block("N")
+
+
+def test_idle_nvme_host_learns_of_a_growth(cluster):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    controller = Controller(
+        cluster.run_json("nvme", "create", "v", "host", "--gateway", "gateway-1"))
+    partition_from_config(cluster, "gateway-1")
+    cluster.run_command("volume", "resize", "v", "--size", "32M")
+    assert wait_until(lambda: int.from_bytes(controller.identify_namespace()[:8], "little")
+                      == 32 * MIB // SECTOR_SIZE, 30)

@@ -14,5 +14,5 @@ its hold. After 5 s without a waiting client, the head asks the owner for 2 s mo
 **Cost.** One small record a second for a volume whose owner is silent while a client waits.
 
 **Tests.** `OwnershipTest.HeadCountsTheOwnersSilenceOnlyWhileItsChainCommits`,
-`OwnershipTest.OwnerIsAskedAgainAfterAPauseOfTheWait`, `ClientTableTest.SilenceOfTheOwnerCountsOnlyWithinOneHold`,
-`test_isolated_head_expires_a_live_owner.py`.
+`OwnershipTest.OwnerIsAskedAgainAfterAPauseOfTheWait`, `ClientTableTest.SilenceOfTheOwnerCountsOnlyWithinOneHold`. The
+reproductions on real processes passed with the fix, and were too slow to keep.

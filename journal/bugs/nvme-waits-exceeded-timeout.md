@@ -15,5 +15,5 @@ I recall Linux's driver it keeps the depth of its first controller, and would ov
 **Cost.** A lowered limit can cause one reset, and a raised one keeps the smaller transfers until the next connect. Limits below
 40 KiB or 5 requests a second still time out.
 
-**Tests.** `test_held_nvme_write_never_fails.py`, `test_rate_limit_resets_nvme_controller.py`,
-`ClientTableTest.HoldOfAnNvmeExportOutlastsTheResetsOfItsController`.
+**Tests.** `IdentifyTest`, `ClientTableTest.HoldOfAnNvmeExportOutlastsTheResetsOfItsController`. The reproductions on real
+processes passed with the fix, and were too slow to keep.

@@ -7,9 +7,9 @@
 
 **Cause.** The gateway refuses a write from its cached flag, and only a write would have made the chain send the newer record.
 
-**Fix, in part.** A refused write makes the gateway ask the chain for its record, so a repetition succeeds.
+**Fix.** The write waits in its session until the chain has answered a probe, and fails only if the volume is still read-only. A first fix
+refused it and asked afterwards, so only a repetition succeeded. The wait cannot fence anyone, since the session asks for nothing meanwhile.
 
-**Open.** The first write is still refused. Holding it until the chain answers would queue it in its session, where it counts
-as the client's first write for fencing, and every refusal on a read-only volume would wait for the chain. That was not built.
+**Cost.** A refusal takes a round trip, or up to a second after another, and waits while the chain is stalled.
 
-**Test.** `test_write_succeeds_after_read_write_update`; its case `first_write` is an expected failure.
+**Test.** `test_write_succeeds_after_read_write_update`.

@@ -114,7 +114,8 @@ class ClientSession {
     return record.state() == proto::ClientRecord::ATTACHED && !record.is_rolled_back();
   }
   [[nodiscard]] bool has_waiting_write() const {
-    return !can_write() && (!waiting_writes.empty() || !write_window.is_empty());
+    return !can_write() && ((!waiting_writes.empty() && !volume_.spec().is_read_only()) ||
+                            !write_window.is_empty());
   }
   [[nodiscard]] std::optional<proto::OwnershipRequest::Operation> choose_operation() const;
   void send_operation(proto::OwnershipRequest::Operation operation);

@@ -427,9 +427,6 @@ IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
       status != IoStatus::kOk) {
     return status;
   }
-  if (request.is_write() && get_spec().is_read_only() && !is_restored_) {
-    return IoStatus::kReadOnly;
-  }
   const IoStatus status = check_range(request.remaining_range, get_spec().size_bytes());
   return status == IoStatus::kOk ? request.result.status : status;
 }
@@ -451,10 +448,31 @@ void VolumeClient::submit_request(GuestRequest request) {
   } else {
     cancel_request(waiting, position, status);
   }
-  if (status == IoStatus::kReadOnly && context_.loop.get_time() >= next_flag_query_time_) {
-    next_flag_query_time_ = context_.loop.get_time() + kFlagQueryInterval;
-    probe_chain(nullptr);  // The flag is outdated if the config service is unreachable.
+  confirm_read_only();
+}
+
+// The cached flag is outdated if the config service is unreachable.
+void VolumeClient::confirm_read_only() {
+  if (!get_spec().is_read_only() || read_only_callback_ != nullptr ||
+      read_only_timer_.is_running() ||
+      std::ranges::all_of(clients_.get_sessions(), [](const ClientSession& session) {
+        return session.waiting_writes.empty();
+      })) {
+    return;
   }
+  read_only_callback_ = std::make_shared<Callback>([this, start_time = context_.loop.get_time()] {
+    read_only_callback_ = nullptr;
+    for (ClientSession& session : clients_.get_sessions()) {
+      GuestRequestList& writes = session.waiting_writes;
+      while (get_spec().is_read_only() && !writes.empty() &&
+             writes.front().arrival_time <= start_time) {
+        cancel_request(writes, writes.begin(), IoStatus::kReadOnly);
+      }
+    }
+    confirm_read_only();
+  });
+  read_only_timer_.start(kFlagQueryInterval, [this] { confirm_read_only(); });
+  probe_chain(read_only_callback_);
 }
 
 bool VolumeClient::can_transfer_promptly(std::uint64_t byte_count) const {
@@ -511,7 +529,7 @@ void VolumeClient::admit_reads(ClientSession& session) {
 // The newest client goes first, so that a fenced session cannot use up its rate limit.
 bool VolumeClient::dispatch_write() {
   if (get_spec().is_read_only()) {
-    return false;  // A restored flag may be outdated, so writes wait for a current record.
+    return false;  // See confirm_read_only.
   }
   return std::ranges::any_of(
       std::views::reverse(clients_.get_sessions()), [this](ClientSession& session) {

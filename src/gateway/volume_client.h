@@ -108,6 +108,8 @@ class VolumeClient final : private ClientSession::Handler {
   void handle_attachments_changed();
   void report_expected_clients();
   void start_probe();
+  // Fails the waiting writes if the volume is still read-only once its chain has answered.
+  void confirm_read_only();
   void cancel_requests(GuestRequestList& waiting, IoStatus status);
   // Fails the clients that may have seen a state which a rollback in `record` has discarded.
   void check_rollbacks(const proto::Volume& record);
@@ -190,7 +192,8 @@ class VolumeClient final : private ClientSession::Handler {
 
   std::vector<std::weak_ptr<Callback>> probe_callbacks_;  // For the next probe.
   bool is_probing_ = false;
-  TimePoint next_flag_query_time_ = TimePoint::min();
+  std::shared_ptr<Callback> read_only_callback_;  // Set while confirm_read_only awaits a probe.
+  Timer read_only_timer_{context_.loop};          // Limits the rate of those probes.
 
   RateLimiter rate_limiter_;
   Timer rate_timer_;

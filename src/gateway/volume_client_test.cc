@@ -69,9 +69,11 @@ TEST_F(VolumeClientTest, RefusesInvalidRangesWithoutSendingThem) {
 }
 
 TEST_F(VolumeClientTest, ReadOnlyVolumeRefusesWrites) {
-  record_.mutable_spec()->set_is_read_only(true);
   const auto attachment = attach_as_owner();
+  record_.mutable_spec()->set_is_read_only(true);
+  push_record();
   write_blocks(*attachment, 1);
+  reply_to(take_read(), ReplyStatus::kOk);  // The chain has no newer record.
   run_for(1ms);
   EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kReadOnly));
   EXPECT_THAT(take_writes(), IsEmpty());

@@ -26,7 +26,6 @@ def test_write_fails_after_read_only_update(cluster, is_partitioned):
     assert (is_acknowledged, character) == (False, "O"), "the read-only volume was written"
 
 
-@pytest.mark.open_bug("first_write")
 @pytest.mark.parametrize("timeout", [0, 30], ids=["first_write", "repeated_write"])
 def test_write_succeeds_after_read_write_update(cluster, timeout):
     cluster.run_command("volume", "create", "v", "--size", "16M")

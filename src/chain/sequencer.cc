@@ -259,7 +259,9 @@ bool Sequencer::try_reject_for_space(const QueuedRequest& queued) {
   // The write waits in its gateway, so that it delays no overwrite and no trim.
   const bool is_space_expected = replicator_.is_space_expected();
   count_probe(is_space_expected ? "chain.space_awaited" : "chain.no_space");
-  reject(queued, is_space_expected ? ReplyStatus::kRetryLater : ReplyStatus::kNoSpace);
+  const ReplyStatus wait_status =
+      context_.is_format_4_enabled() ? ReplyStatus::kAwaitsSpace : ReplyStatus::kRetryLater;
+  reject(queued, is_space_expected ? wait_status : ReplyStatus::kNoSpace);
   return true;
 }
 

@@ -325,6 +325,15 @@ void RequestWindow::refuse_entry(Entry& entry, Duration retry_after) {
   }
 }
 
+void RequestWindow::renumber_entry(EntryMap::iterator position, std::uint64_t number) {
+  auto node = entries_.extract(position);
+  node.key() = number;
+  refuse_entry(entries_.insert(std::move(node)).position->second, 0ns);
+  if (std::exchange(has_unsendable_entries_, false)) {
+    transmit_all(State::kQueued);
+  }
+}
+
 void RequestWindow::retry_refused_entries() {
   if (refusal_round_count_ == 0) {
     transmit_all(State::kRefused);

@@ -94,6 +94,8 @@ class RequestWindow {
   // Sends the entry, or queues it if the transport's queue is long.
   void transmit_entry(EntryMap::value_type& item, TimePoint now);
   void refuse_entry(Entry& entry, Duration retry_after);
+  // Like refuse_entry, for an entry whose number has its final reply.
+  void renumber_entry(EntryMap::iterator position, std::uint64_t number);
   // Removes an entry that has its final reply, and passes its fragment to the handler.
   void finish_entry(EntryMap::iterator position, IoStatus status);
   // Removes an entry that has its final reply, and returns its fragment, which is still unfinished.

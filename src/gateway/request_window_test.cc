@@ -48,6 +48,18 @@ TEST_F(RequestWindowTest, TailAcknowledgesOnlyWhileItIsConnected) {
   EXPECT_EQ(take_write().reply_server, kHead);
 }
 
+TEST_F(RequestWindowTest, WriteThatAwaitsSpaceDoesNotHoldTheWatermark) {
+  const auto attachment = attach_as_owner();
+  attachment->write(kMiB, make_data(kBlockSize), record_result());
+  const SentWrite first = take_write();
+  reply_to(first, ReplyStatus::kAwaitsSpace);
+  const SentWrite second = wait_for_write();
+  EXPECT_EQ(second.offset, kMiB);
+  EXPECT_EQ(second.watermark, first.request_number);
+  reply_to(second);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk));
+}
+
 TEST_F(RequestWindowTest, WriteWaitsForAnOverlappingOneOfAnotherConnection) {
   const auto sibling = attach_volume();
   write_blocks(*sibling, 1);

@@ -16,6 +16,7 @@ std::optional<IoStatus> get_final_status(const WriteReply& reply) {
     case ReplyStatus::kOk:
       return IoStatus::kOk;
     case ReplyStatus::kNoSpace:
+    case ReplyStatus::kAwaitsSpace:  // The write is abandoned.
       return IoStatus::kNoSpace;
     case ReplyStatus::kFenced:
       return IoStatus::kNotOwner;
@@ -146,6 +147,12 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     split_write(position);
     return;
   }
+  if (const GuestRequest& request = *entry.fragment.value().request;
+      reply.status == ReplyStatus::kAwaitsSpace &&
+      (request.attachment != nullptr || request.is_fill)) {
+    defer_write(position);
+    return;
+  }
   const std::optional<IoStatus> status = get_final_status(reply);
   if (!status) {
     refuse_entry(entry, std::chrono::milliseconds(reply.retry_after_ms));
@@ -157,6 +164,16 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     drain_number_ = std::max(drain_number_, reply.request_number);
   }
   finish_entry(position, *status);
+}
+
+void WriteWindow::defer_write(EntryMap::iterator position) {
+  count_probe("gateway.write_deferred");
+  ++last_number_;
+  // Whatever had to follow this write still does.
+  for (std::uint64_t* number : {&drain_number_, &attachment_change_number_}) {
+    *number = *number >= position->first ? last_number_ : *number;
+  }
+  renumber_entry(position, last_number_);
 }
 
 void WriteWindow::split_write(EntryMap::iterator position) {

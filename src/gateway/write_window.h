@@ -34,6 +34,7 @@ class WriteWindow final : public RequestWindow {
 
   [[nodiscard]] std::uint64_t get_watermark() const;
   void split_write(EntryMap::iterator position);
+  void defer_write(EntryMap::iterator position);
 
   std::uint64_t session_token_ = 0;
   std::optional<LogIndex> acquire_index_;

@@ -61,6 +61,9 @@ enum class ReplyStatus : std::uint32_t {
   // Sub-block write: the rest of the block is the parent's. Final; send Operation::kFill for the
   // block, and then the write as a new request.
   kNeedsParent = 12,
+  // Write, from format 4 on: like kNoSpace, but recovery will free space. Final; send it later as a
+  // new request, so that it does not hold the watermark.
+  kAwaitsSpace = 13,
 };
 
 // May be sent to any member, which relays it to the head. Resending is safe: a request is applied

@@ -1,8 +1,4 @@
-"""On a full server, overwrites continue while a write of new blocks waits for space.
-
-Open: the waiting write keeps its request number, so the watermark does not advance, and
-`WriteWindow::can_admit` holds every write after the next 255.
-"""
+"""On a full server, overwrites continue while a write of new blocks waits for space."""
 import contextlib
 import os
 import time
@@ -55,7 +51,6 @@ def test_large_overwrite_continues_while_a_write_waits(start_cluster, has_light_
             + cluster.explain_volume("v0"))
 
 
-@pytest.mark.open_bug("beyond_window")
 @pytest.mark.parametrize("overwrite_count", [400, 200], ids=["beyond_window", "control"])
 def test_many_overwrites_continue_while_a_write_waits(start_cluster, overwrite_count):
     cluster, client, _ = start_waiting_write(start_cluster)

@@ -17,6 +17,7 @@ Each guard read another subset. Two guards also took silence for an answer: no s
 
 **Fix.** `catalog/missed_servers.h` has the one predicate, over the servers' records, and the set is gone. A reported later epoch is committed in its volume's record, so it
 also outlasts the disks that reported it. A disk without a config revision, or other than the one that the store or an activation names, is recorded as blank and counts among the servers that cannot tell.
+A missed server stays missed on a blank disk, whose stamps are not recorded: in the first version they made the original disk stale.
 
 | Option | Why not |
 |---|---|
@@ -32,4 +33,4 @@ volume from before the rebuild keeps its name and space. Two missed servers that
 
 **Tests.** `MissedChainTest`, `UnfinishedCreationOfARestoredStoreIsNotPlacedAnew`, and in `tests/system/rebuild/`: `test_new_leader_forgets_missed_chain.py`,
 `test_election_after_forced_rebuild_deletes_parent.py`, `test_deletion_after_forced_rebuild_destroys_clone.py`, `test_forced_rebuild_recreates_volume.py`,
-`test_blank_disks_resume_former_member.py` and `test_forced_rebuild_after_disk_loss.py`. In `RandomRebuildTest`, missed servers now return, fail again and meet elections, and no loss may be recorded.
+`test_blank_disks_resume_former_member.py`, `test_blank_start_deletes_parent.py` and `test_forced_rebuild_after_disk_loss.py`. In `RandomRebuildTest`, missed servers now return, fail again and meet elections, and no loss may be recorded.

@@ -365,17 +365,6 @@ class MissedChainTest : public FreshnessTest {
     cluster_->start_node(server);
   }
 
-  // No stamp proves the disk of `witness`, which has every write.
-  void adopt_and_confirm(NodeId witness) {
-    start_servers_except({});
-    ASSERT_EQ(execute_request("rebuild {}"), "");
-    EXPECT_EQ(confirm_witness(witness, kAcceptLoss), "");
-    cluster_->start_node(kFirstGateway);
-    get_guest().restart();
-    workload_->wait_until_idle("connection");
-    workload_->read_volumes();
-  }
-
   void expect_wait_under_new_leader() {
     cluster_->get_metadata_cluster().depose_leader();
     world_.run_for(20min);  // Beyond the hold-down.
@@ -424,7 +413,13 @@ TEST_F(MissedChainTest, BlankServerOutsideTheAdoptedChainCountsAsMissing) {
   restart_on_blank_disk(later_chain[1]);
   rebuild_without({later_chain[0]});
   expect_wait_under_new_leader();
-  adopt_and_confirm(later_chain[0]);
+  start_servers_except({});
+  ASSERT_EQ(execute_request("rebuild {}"), "");
+  EXPECT_EQ(confirm_witness(later_chain[0], kAcceptLoss), "");  // No stamp proves its disk.
+  cluster_->start_node(kFirstGateway);
+  get_guest().restart();
+  workload_->wait_until_idle("connection");
+  workload_->read_volumes();
 }
 
 TEST_F(MissedChainTest, ServersThatFirstStartOnBlankDisksStayMissed) {
@@ -439,7 +434,9 @@ TEST_F(MissedChainTest, ServersThatFirstStartOnBlankDisksStayMissed) {
     cluster_->stop_node(later_chain[index], StopMode::kPowerLoss);
     cluster_->get_node(later_chain[index]).image = images_[index];
   }
-  adopt_and_confirm(later_chain[0]);
+  start_servers_except({});
+  ASSERT_EQ(execute_request("rebuild {}"), "");
+  expect_every_write();
 }
 
 TEST_F(MissedChainTest, OnlyMissedServerNeedsNoRebuildAfterItsDiskIsReplaced) {

@@ -91,7 +91,11 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   }
   zone_.committed.get_revocation_log().copy_after(heartbeat.revocation_revision(),
                                                   *reply.mutable_revocations());
-  if (components_.stamps.handle_echo(sender, heartbeat.stamp())) {
+  catalog_.add_server(sender);
+  const ServerState& server = zone_.get_server(sender);
+  // The stamp of a blank disk would make the missed one stale.
+  if (!server.record.is_missed_by_rebuild() &&
+      components_.stamps.handle_echo(sender, heartbeat.stamp())) {
     commit_stamps();
   }
   // The stamps of an unchecked store may be outdated.
@@ -99,8 +103,6 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
     *reply.mutable_stamp_offer() =
         components_.stamps.make_offer(sender, zone_.get_time(), catalog_.is_format_3_enabled());
   }
-  catalog_.add_server(sender);
-  const ServerState& server = zone_.get_server(sender);
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
   // silent, and its live process is heard again.
   if (heartbeat.incarnation() == server.previous_incarnation && !is_unreachable(server)) {

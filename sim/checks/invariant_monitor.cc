@@ -287,6 +287,7 @@ void InvariantMonitor::handle_metadata_restore(const MetadataBatch& snapshot) {
 void InvariantMonitor::discard_history(VolumeId volume) {
   VolumeState& state = volumes_[volume];
   state.has_discarded_history = true;
+  state.may_have_lost_writes = true;
   state.committed_checksums.clear();
   state.model.is_exact = false;
   if (const proto::VolumeRecord* record = metadata_.find_volume(volume)) {
@@ -303,6 +304,10 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
   if (state.is_deleted || volume.epoch() == 0) {
     return;
   }
+  require(volume.data_loss().cause() != proto::DataLoss::DIVERGENT_REPLICA ||
+              state.may_have_lost_writes,
+          "volume={} records a loss that {} has revealed, but has lost nothing", volume.spec().id(),
+          NodeId{volume.data_loss().server()});
   for (const proto::Member& member : volume.members()) {
     ReplicaState& replica = state.replicas[NodeId{member.server()}];
     replica.last_member_epoch = volume.epoch();

@@ -97,6 +97,7 @@ class InvariantMonitor {
     Epoch last_io_epoch = 0;  // In which a record was appended or a read was answered.
     bool is_deleted = false;
     bool has_discarded_history = false;
+    bool may_have_lost_writes = false;  // It has ever had a discarded history.
     bool may_have_outdated_record = false;
     NodeId salvaged_server = NodeId::kNone;
     bool is_rolled_back = false;  // Until its record is next committed.

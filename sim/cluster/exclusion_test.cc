@@ -476,5 +476,36 @@ TEST_F(ExclusionTest, ClosedFormatGateLeavesTheChangeToTheLeader) {
   EXPECT_EQ(get_chain(), survivors_);
 }
 
+class LostStoreTest : public ExclusionTest,
+                      public WithParamInterface<std::tuple<unsigned, bool>> {};
+
+TEST_P(LostStoreTest, RebuildKeepsTheWritesOfAnOpenSuccessor) {
+  const auto [excluded_members, are_survivors_missed] = GetParam();
+  start_chain();
+  cut_off(excluded_members);
+  write_in_successor();
+  cluster_->roll_back_metadata({});
+  cluster_->get_monitor().allow_outdated_record(1);
+  stop_nodes(are_survivors_missed ? survivors_ : std::vector<NodeId>());
+  cluster_->get_network().heal();
+  start_config_service();
+  world_.run_for(5s);
+  ASSERT_TRUE(execute_request("rebuild { force: true }"));
+  get_guest().read(kFirstBlock);
+  world_.run_for(30s);
+
+  start_servers();
+  world_.run_for(10s);
+  if (get_cluster_status(*cluster_).DebugString().contains("catena config rebuild")) {
+    ASSERT_TRUE(execute_request("rebuild {}"));
+  }
+  check_healing();
+  EXPECT_FALSE(cluster_->get_metadata().find_volume(1)->volume().has_data_loss());
+}
+
+INSTANTIATE_TEST_SUITE_P(Survivors, LostStoreTest,
+                         ::testing::Combine(::testing::Values(kHead, kHeadAndTail),
+                                            ::testing::Bool()));
+
 }  // namespace
 }  // namespace catena::sim

@@ -207,6 +207,73 @@ TEST_F(LostSnapshotTest, CloneThatLosesItsFlatteningReadsItsParentAgain) {
   clones_->wait_until_idle();
 }
 
+class RandomFamilyRollbackTest : public LostSnapshotTest, public testing::WithParamInterface<int> {
+ protected:
+  // None of them changes what the clone reads.
+  void take_random_steps() {
+    if (random_.draw_chance(0.5)) {
+      create_snapshot("late");
+    }
+    if (random_.draw_chance(0.5)) {
+      clones_->create_snapshot("clone@late");
+    }
+    // A flattening would otherwise free the parent.
+    clones_->clone_snapshot("image@base", "sibling");
+    if (random_.draw_chance(0.5)) {
+      clones_->flatten_volume("clone");
+    }
+    if (random_.draw_chance(0.3)) {
+      clones_->delete_view(random_.draw_chance(0.5) ? "image" : "image@base");
+    }
+    clones_->wait_until_idle();
+    world_.run_for(random_.draw_choice<Duration>({0s, 20s}));
+  }
+
+  Random random_{static_cast<std::uint64_t>(GetParam())};
+};
+
+// The clone or its parent returns to a former member's state, which has the parent's snapshot.
+TEST_P(RandomFamilyRollbackTest, CloneKeepsItsContent) {
+  start_with_clone({.server_count = 10, .rack_count = 10});
+  const VolumeId id = get_record(random_.draw_chance(0.5) ? "image" : "clone").spec().id();
+  const auto get_volume = [&] { return cluster_->get_metadata().find_volume(id)->volume(); };
+  const NodeId survivor{get_volume().members(random_.draw_choice({0, 1, 2})).server()};
+  world_.run_for(kCommitDelay);
+  cluster_->stop_node(survivor, StopMode::kPowerLoss);
+  clones_->create_snapshot(get_volume().spec().name() + "@first");  // It drops the survivor.
+  clones_->wait_until_idle();
+  take_random_steps();
+  std::vector<NodeId> servers;
+  for (const proto::Volume volume = get_volume(); const proto::Member& member : volume.members()) {
+    servers.push_back(NodeId{member.server()});
+    cluster_->stop_node(servers.back(), StopMode::kPowerLoss);
+  }
+  cluster_->get_monitor().discard_history(id);
+  remove_servers(servers);
+  cluster_->start_node(survivor);
+  if (random_.draw_chance(0.5)) {
+    cluster_->get_metadata_cluster().depose_leader();
+  }
+  world_.run_for(2 * kCommitDelay);
+
+  execute_until_accepted(fmt::format(
+      "salvage_volume {{ name: '{}' accept_loss: true force: true }}", get_volume().spec().name()));
+  // The other volumes may have had copies on the removed servers.
+  for (const NodeId server : servers) {
+    cluster_->start_node(server);
+    execute_until_accepted(fmt::format("add_server {{ server: '{}' }}", server));
+  }
+
+  clones_->verify_views({"clone", "sibling"});
+  clones_->wait_until_idle();
+  wait_until_healthy(*cluster_);
+  clones_->verify_views({"clone", "sibling"});
+  clones_->wait_until_idle();
+  EXPECT_THAT(get_data_loss("clone") + get_data_loss("sibling"), testing::Not(HasSubstr("parent")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFamilyRollbackTest, testing::Range(0, 60));
+
 TEST_F(LostSnapshotTest, RestartOfTheWholeChainReportsNoSnapshot) {
   start_with_clone();
   create_snapshot("late");

@@ -482,6 +482,48 @@ TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
   check_healing();
 }
 
+// The source omits a block that it has overwritten, and the rollback discards that overwrite.
+TEST_F(RollbackTest, ReplicaThatWasBackfilledFromADiscardedStateIsCopiedAnew) {
+  const std::vector<NodeId> chain =
+      start_with_volume({.server_count = 3, .rack_count = 3, .limits = {.max_gap_count = 1}});
+  const NodeId partial_server = chain[2];
+  const auto is_member = [&] { return std::ranges::count(get_chain(), partial_server) != 0; };
+  ASSERT_TRUE(execute_request("pause_recovery {}"));
+  cluster_->stop_node(partial_server, StopMode::kCrash);
+  complete_write(kFirstBlock);
+  cluster_->start_node(partial_server);
+  ASSERT_TRUE(world_.run_until(is_member, 60s));
+  world_.run_for(3s);
+  cluster_->stop_node(partial_server, StopMode::kCrash);
+  complete_write({kSectorsPerBlock, 2 * kSectorsPerBlock});
+  world_.run_for(3s);
+  DiskImage old_image = cluster_->get_node(chain[0]).image;
+  const VolumeChecker old_checker = get_guest().get_volume().checker;
+  complete_write(kFirstBlock);
+  cluster_->start_node(partial_server);
+  world_.run_for(3s);
+  submit_admin_request(*cluster_, parse_admin_request("resume_recovery {}"), [](const auto&) {});
+  wait_for_message([&](const Message& message) {
+    return message.sender == partial_server && message.type == MessageType::kServerReports &&
+           std::ranges::count(parse_body<proto::ServerReports>(message).grants(),
+                              proto::GrantReport::FINISHED, &proto::GrantReport::state) != 0;
+  });
+  ASSERT_FALSE(is_member());
+  cluster_->stop_node(chain[1], StopMode::kPowerLoss);
+  restart_on_disk(chain[0], std::move(old_image));
+  get_guest().get_volume().checker = old_checker;
+  cluster_->get_monitor().discard_history(1);
+  world_.run_for(5s);
+  ASSERT_TRUE(execute_request(
+      fmt::format("confirm_witness {{ name: 'v1' server: '{}' accept_loss: true }}", chain[0])));
+  get_guest().restart();
+  world_.run_for(60s);
+
+  workload_->read_volumes();
+  start_servers();
+  check_healing();
+}
+
 TEST_F(RollbackTest, FirstChangeAfterARebuildNeedsNoConfigService) {
   start_cluster({});
   const MetadataBatch backup = cluster_->get_metadata_cluster().make_snapshot();

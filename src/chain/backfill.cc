@@ -103,6 +103,7 @@ void Backfill::fetch_next_batch() {
 
 void Backfill::handle_batch(FetchedBlocks fetched) {
   is_fetching_ = fetched.has_continuation;
+  get_log().add_source_position(fetched.source_position);
   if (fetched.covered_versions != fetch_cursor_.versions) {
     count_probe("chain.backfill_from_partial_holder");
   }

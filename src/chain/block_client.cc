@@ -53,6 +53,7 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
   fetched.snapshot_deletions = reply.snapshot_deletions();
   fetched.has_read_error = reply.has_read_error();
   fetched.commit_index = reply.commit_index();
+  fetched.source_position = reply.source_position();
   if (reply.next_covered_version() > query.first_covered_version) {
     fetched.next_covered_version = reply.next_covered_version();
   }

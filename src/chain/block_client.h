@@ -37,6 +37,7 @@ struct FetchedBlocks {
   LogIndex commit_index = 0;  // See proto::BlockReply.
   LogIndex next_covered_version = 0;
   proto::SnapshotDeletions snapshot_deletions;  // The replica stores them before the batch.
+  proto::SourcePosition source_position;
   bool has_read_error = false;
   bool has_continuation = false;  // The completion runs again, for the following batch.
 };

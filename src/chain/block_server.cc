@@ -17,7 +17,7 @@ constexpr double kUnprobedBytesPerSecond = 128 * kKiB;
 constexpr double kUnprobedBurstBytes = 2 * kMinGrantBurstBytes;
 
 // Upper bounds on the encoded sizes of the parts of a BlockReply.
-constexpr std::uint64_t kFixedReplyBytes = 32;
+constexpr std::uint64_t kFixedReplyBytes = 56;
 constexpr std::uint64_t kIntervalBytes = 24;
 constexpr std::uint64_t kExtentBytes = 32;
 
@@ -43,6 +43,7 @@ Layer select_layer(const ReplicaLog& log, const proto::BlockRequest& request) {
 // Returns whether `log` may hold discarded writes under versions that the request selects.
 bool is_divergent(const ReplicaLog& log, const proto::BlockRequest& request) {
   return is_divergent(log.get_position(), request.rollbacks()) ||
+         log.has_discarded_source(request.rollbacks()) ||
          log.get_commit_index() < request.forgotten_revert_index();
 }
 
@@ -302,6 +303,7 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
     *reply.message.mutable_snapshot_deletions() = std::move(*deletions);
   }
   reply.message.set_is_failed(false);
+  *reply.message.mutable_source_position() = log->make_source_position();
   reply.message.set_commit_index(request.commit_index);
   reply.message.set_next_covered_version(request.next_covered_version);
   reply.message.set_has_read_error(result->has_read_error);

@@ -117,7 +117,9 @@ void Replica::apply_prepare(const proto::Prepare& command, bool is_log_announced
   }
   if (log_ && NodeId{prepare.source()} != context_.self &&
       (log_->get_previous_epoch() > prepare.previous_epoch() ||
-       is_divergent(log_->get_position(), prepare.rollbacks()))) {
+       is_divergent(log_->get_position(), prepare.rollbacks()) ||
+       (prepare.may_discard() && prepare.previous_epoch() > log_->get_prepared_epoch() &&
+        log_->has_discarded_source(prepare.rollbacks())))) {
     if (!prepare.may_discard()) {
       count_probe("chain.divergent_replica_kept");
       completion({});

@@ -269,6 +269,34 @@ LogPosition ReplicaLog::get_position() const {
           .commit_index = commit_index_};
 }
 
+void ReplicaLog::add_source_position(const proto::SourcePosition& position) {
+  if (position.commit_index() <= commit_index_) {
+    return;
+  }
+  proto::SourcePosition& stored = *metadata_.mutable_source_position();
+  stored.set_epoch(stored.commit_index() > commit_index_
+                       ? std::min(stored.epoch(), position.epoch())
+                       : position.epoch());
+  stored.set_commit_index(std::max(stored.commit_index(), position.commit_index()));
+}
+
+proto::SourcePosition ReplicaLog::make_source_position() const {
+  proto::SourcePosition position = metadata_.source_position();
+  if (position.commit_index() <= commit_index_) {
+    position.set_epoch(get_prepared_epoch());
+    position.set_commit_index(commit_index_);
+  }
+  return position;
+}
+
+bool ReplicaLog::has_discarded_source(const Rollbacks& rollbacks) const {
+  const proto::SourcePosition& source = metadata_.source_position();
+  return std::ranges::any_of(rollbacks, [&](const proto::Rollback& rollback) {
+    return std::max<Epoch>(get_prepared_epoch(), source.epoch()) < rollback.epoch() &&
+           source.commit_index() > rollback.last_index();
+  });
+}
+
 void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision* decision) {
   for (const proto::Member& member : volume.members()) {
     if (std::ranges::count(get_activation().members(), member.server(), &proto::Member::server) ==
@@ -287,6 +315,7 @@ void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision
   }
   if (volume.epoch() > get_activation().epoch()) {
     metadata_.clear_freshness();
+    metadata_.clear_source_position();
   }
   *metadata_.mutable_activation() = std::move(volume);
   if (decision != nullptr) {

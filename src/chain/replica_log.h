@@ -117,6 +117,11 @@ class ReplicaLog {
   void set_prepared_epoch(Epoch epoch, Epoch previous_epoch);
   void set_previous_epoch(Epoch previous_epoch);
   [[nodiscard]] LogPosition get_position() const;
+  // A backfill omits the blocks that its source has overwritten. If a rollback discards such an
+  // overwrite, the replica lacks the block although it has no gap. The cursor stores the position.
+  void add_source_position(const proto::SourcePosition& position);
+  [[nodiscard]] proto::SourcePosition make_source_position() const;
+  [[nodiscard]] bool has_discarded_source(const Rollbacks& rollbacks) const;
   [[nodiscard]] const proto::Volume& get_activation() const { return metadata_.activation(); }
   // `decision` is null for a committed record.
   void set_activation(proto::Volume volume, const proto::ChainDecision* decision);

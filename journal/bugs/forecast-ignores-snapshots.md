@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `OverwritesAboveASnapshotCountAsGrowth` and `test_space_forecast_ignores_growth_above_snapshots.py`.
+**Test.** `OverwritesAboveASnapshotCountAsGrowth`. The tester's case on real processes passed twice, but needs an idle machine.

@@ -14,4 +14,4 @@ Skipping maps that end below the block passes the tester's case, but not layers 
 
 **Cost.** During a merge of 128 layers, a checkpoint follows each 96 MiB written to that volume instead of each 12 GiB. Nothing otherwise.
 
-**Tests.** `MergeReplayTest` and `test_restart_during_merge_exhausts_memory.py`.
+**Test.** `MergeReplayTest`. The tester's case on real processes, which takes 3 GiB, passed twice.

@@ -14,5 +14,5 @@ do not suspend each other. `status` lists `scrub_overdue` for a scrub that has b
 
 **Cost.** A small volume's scrub may wait for a large one. The time since when a scrub is due is not stored, so an election resets the warning.
 
-**Tests.** `ScrubKeepsItsProgressAndVerifiesTheLayerThatMergesIntoItsOwn`, `SmallPeriodicScrubsPreemptNoLargeOne`, `ScrubIsReportedOnceItHasBeenDueForAnHour` and
-`test_snapshot_rotation_starves_scrub.py`.
+**Tests.** `ScrubKeepsItsProgressAndVerifiesTheLayerThatMergesIntoItsOwn`, `SmallPeriodicScrubsPreemptNoLargeOne` and `ScrubIsReportedOnceItHasBeenDueForAnHour`.
+The tester's case on real processes passed twice, but depends on their speed.

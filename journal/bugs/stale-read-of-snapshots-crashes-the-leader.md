@@ -14,4 +14,4 @@ refuse every such request with a timeout of 0.
 
 **Cost.** None.
 
-**Test.** `test_stale_snapshot_listing_crashes_leader.py`.
+**Tests.** `test_stale_snapshot_listing_crashes_leader.py`, and `test_replicas_survive_every_operation_with_every_header` for the other requests.

@@ -15,4 +15,4 @@ or too low for a large one. Refusing every creation while a volume is unreported
 **Cost.** A snapshot command on a server that is half used passes over its replicas. Each further tenant can still take half of the rest, and the operator has no limit.
 The record is too high while a deleted snapshot's merge is unreported, and absent until the first snapshot command after the upgrade.
 
-**Tests.** `test_tenant_exhausts_replica_slots.py`, `test_concurrent_snapshots_exceed_quota.py` and `test_new_leader_forgets_snapshot_quota.py`.
+**Tests.** `ConcurrentSnapshotsStayWithinTheQuota`, `test_tenant_exhausts_replica_slots.py`, `test_concurrent_snapshots_exceed_quota.py` and `test_new_leader_forgets_snapshot_quota.py`.

@@ -107,6 +107,27 @@ TEST_F(SnapshotScenarioTest, StatusNamesTheVolumeWhoseSnapshotsFillServers) {
   EXPECT_FALSE(find_space_warning().has_value());
 }
 
+TEST_F(SnapshotScenarioTest, ConcurrentSnapshotsStayWithinTheQuota) {
+  start_with_volume();
+  fill_volume(kVolumeBlocks);
+  world_.run_for(6s);
+  execute_admin_request(
+      *cluster_, parse_admin_request(fmt::format("set_tenant {{ name: 'default' quota_bytes: {} }}",
+                                                 3 * kVolumeBlocks * kBlockSize)))
+      .value();
+
+  std::vector<bool> results;
+  for (const char* name : {"v1", "v2"}) {
+    submit_admin_request(
+        *cluster_,
+        parse_admin_request(fmt::format("create_snapshot {{ name: '{}' snapshot: 's' }}", name)),
+        [&](const Result<admin::Response>& response) { results.push_back(response.has_value()); });
+  }
+  world_.run_for(10s);
+
+  EXPECT_THAT(results, testing::UnorderedElementsAre(true, false));
+}
+
 // An open bug: the estimate counts later writes, and no server knows which blocks a trim hides.
 TEST_F(SnapshotScenarioTest, ExpectedFailureStatusOmitsASnapshotOfTrimmedBlocks) {
   start_with_snapshot({.server_count = 3, .rack_count = 3, .capacity_blocks = 150});

@@ -139,6 +139,36 @@ def test_no_operation_lets_a_tenant_see_or_change_another_tenants_objects(cluste
     assert read_configuration(cluster) == expected_configuration
 
 
+@pytest.mark.parametrize("options", [["--tenant", "acme"], ["--tenant", "acme", "--read-only"],
+                                     ["--all-tenants"], ["--all-tenants", "--read-only"]],
+                         ids=" ".join)
+def test_replicas_survive_every_operation_with_every_header(cluster, options):
+    """With AddressSanitizer, this also finds a callback that outlives what it has captured."""
+    api = TokenClient(cluster, "tested", *options).api
+    operator = AdminApi(cluster)
+    leader, follower = operator.get_address(), operator.get_address(is_leader=False)
+    # A drain or removal would end the chain's work for the later requests.
+    operations = [entry for entry in list_operations(cluster)
+                  if entry[0] not in ("drain_server", "remove_server")]
+
+    for operation_id, method, path, operation in operations:
+        fields = next(list_attempts(operation_id, path, operation, "acme"))
+        created = operator.send("POST", "/v1/volumes", address=leader,
+                                body={"name": "acme-disk", "size_bytes": MIB, "tenant": "acme"})
+        operator.send("POST", "/v1/volumes/acme-disk/snapshots", {"snapshot": "acme-snapshot"},
+                      leader)
+        volume_id = operator.send("GET", "/v1/volumes/acme-disk", address=leader).parse_json().get(
+            "id", 0)
+        repeated = {"Catena-Idempotency-Key": operation_id, "Catena-Expected-Id": str(volume_id)}
+        for headers in (repeated, repeated, {"Catena-Stale-After-Ms": "0"},
+                        {"Catena-Caller": "test"}):
+            for address in (leader, follower):
+                response = send_fields(api, method, path, fields, address=address, headers=headers)
+                assert response.status != 500, (operation_id, headers, created.text, response.text)
+
+    assert [node["id"] for node in cluster.ps("config") if node["pid"] is None] == []
+
+
 def test_tenant_clones_its_snapshot_only_for_itself(cluster):
     acme = TokenClient(cluster, "acme-token", "--tenant", "acme")
     acme.run("snapshot", "create", "acme-disk@new")

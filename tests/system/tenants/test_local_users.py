@@ -13,7 +13,8 @@ import pytest
                          [([], False), (["gateway.nbd_owner_only=false"], True)])
 def test_access_of_another_user(start_cluster, settings, admits_others):
     cluster = start_cluster(settings=settings)
-    assert settings or "nbd_owner_only" not in cluster.cluster_file.read_text()  # The default.
+    gateway_config = Path(cluster.get_node("gateway-1")["config_file"]).read_text()
+    assert settings or "nbd_owner_only" not in gateway_config  # So a deployment has it too.
     command = ["qemu-io", "-f", "raw", "-c", "write 0 4096", cluster.create_volume("v", "1M")]
     assert subprocess.run(command).returncode == 0
     assert (subprocess.run(command, user="nobody", cwd="/").returncode == 0) == admits_others

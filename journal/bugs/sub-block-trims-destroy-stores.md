@@ -11,13 +11,13 @@ whole-block trims asked for map space. The store then treated a full map as fata
 **Fix.**
 - The block already reads as zeroes, so the record now has no range. `try_append_trim` is the only source of tombstones. Passing these trims through the
   same check was the other option, but a trim that changes nothing should not get `ENOSPC`.
-- A store without a page location no longer fails. It keeps the entries in its overlays, refuses all trims and copies, and counts as full. Removing a map needed a
-  page write, so in this state its pages are freed directly, and the next checkpoint makes them available.
+- A store without a page location no longer fails. It keeps the entries in its overlays, refuses all trims and copies, and counts as full. Removing a map or merging a layer needed a
+  page write, so in this state their pages are freed directly, and the next checkpoint makes them available.
 
 **Considered and not built.** Compacting the redundant tombstones at the start would make such a store writable without a deletion. It needs lookups in
 the lower layers, and changes what the list of changed blocks reports.
 
-**Cost.** None for a write. A store that 0.3.0 has filled is read-only until the volume is deleted or has moved; a snapshot's deletion does not help there,
-since its record needs a block. A store with over 16 GiB of capacity that 0.3.0 has filled with over 4 million pages may still exceed its checkpoint slot; that takes about 500 million trims.
+**Cost.** None for a write. A store that 0.3.0 has filled is read-only until the volume is reverted, deleted or moved, or has no snapshots left.
+ A store with over 16 GiB of capacity that 0.3.0 has filled with over 4 million pages may still exceed its checkpoint slot; that takes about 500 million trims.
 
-**Tests.** `TrimWithinAHoleAddsNoTombstone`, `ExhaustedStoreTest` and `test_sub_block_trims_destroy_stores.py`, one case of which fills the stores with 0.3.0.
+**Tests.** `TrimWithinAHoleAddsNoTombstone`, `ExhaustedStoreTest`, `ExhaustedLayerTest` and `test_sub_block_trims_destroy_stores.py`, one case of which fills the stores with 0.3.0.

@@ -50,7 +50,8 @@ void LayerMerger::add_replica(const std::shared_ptr<LayerStack>& layers) {
 }
 
 bool LayerMerger::make_progress() {
-  if (tasks_.empty() || is_fetching_ || is_paused_ || !state_.maps.can_merge()) {
+  if (tasks_.empty() || is_fetching_ || is_paused_ ||
+      !(state_.maps.can_merge() || state_.maps.can_free_pages())) {
     return false;
   }
   const std::uint64_t used_blocks = state_.maps.get_used_blocks();
@@ -192,6 +193,13 @@ LayerMerger::Outcome LayerMerger::finish_map(Task& task, BlockMap& source) {
 
 // Appends wait while the overlays are full, so a merge leaves them a margin.
 bool LayerMerger::has_overlay_space(const BlockMap& destination) {
+  // Only a move can then free a page. Its entries take the checkpoint's space for records.
+  if (state_.maps.is_exhausted()) {
+    const StoreGeometry& geometry = state_.superblock.geometry;
+    return (state_.maps.get_overlay_size() * sizeof(MapEntry)) +
+               state_.replicas.get_record_bytes() <
+           geometry.get_max_record_bytes();
+  }
   const MergePolicy& policy = state_.maps.get_policy();
   return destination.overlay.size() <=
              policy.get_deferral_limit(destination) + kMaxWaitingEntryCount &&

@@ -188,6 +188,46 @@ TEST_F(LayerTest, DataEntitlesItsReplicaToTombstonesThatOthersCannotTake) {
   EXPECT_TRUE(store->has_map_space(2, MapDemand::kCopiedTombstones));
 }
 
+// Version 0.3.0 admitted trims within a block without a limit, until pages filled the data area.
+class ExhaustedLayerTest : public LayerTest {
+ protected:
+  ExhaustedLayerTest() : LayerTest(StoreGeometry::for_capacity(4 * kMiB).value()) {
+    store->mark_complete(kVolume);
+    write({0, 10});
+    snapshot_ = create_snapshot();
+    write({5, 15});
+    store->set_metadata(2, "");
+    std::mt19937_64 random(1);
+    while (store->has_map_space(2, MapDemand::kTrim) && !failure) {
+      const std::uint64_t block = 100 + (random() % kTebibyteBlocks);
+      zero({block, block + 1});
+    }
+    EXPECT_TRUE(restart());
+  }
+
+  void expect_space(std::uint64_t used_blocks) {
+    world.run_for(1min);
+    EXPECT_TRUE(store->has_map_space(kVolume, MapDemand::kTrim));
+    force_checkpoint();
+    expect_clean(used_blocks);
+  }
+
+  LogIndex snapshot_ = 0;
+};
+
+TEST_F(ExhaustedLayerTest, DeletionOfTheSnapshotFreesTheStore) {
+  delete_snapshot(snapshot_);
+  world.run_for(20ms);
+  ASSERT_TRUE(restart());
+  EXPECT_THAT((std::array{read_version(4), read_version(5)}), ElementsAre(1, 3));
+  expect_space(15);
+}
+
+TEST_F(ExhaustedLayerTest, RevertFreesTheStore) {
+  revert_to_snapshot(snapshot_);
+  expect_space(10);
+}
+
 TEST_F(LayerTest, DeletionInAStoreWithoutAFreeBlockNeverRaisesTheUsedBlocks) {
   const std::uint64_t half = geometry.get_data_blocks() / 2;
   fill_blocks({0, half});

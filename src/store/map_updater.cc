@@ -121,6 +121,9 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
 void MapUpdater::erase_entries(BlockMap& map, Interval range) {
   put(map, MapEntry::for_range(range, 0, EntryKind::kHole));
   remaining_steps_ = kStepsPerIteration;
+  if (can_free_pages()) {
+    free_covered_pages(map, range);
+  }
   merge_range(map, range);
 }
 
@@ -193,7 +196,7 @@ void MapUpdater::make_progress() {
       update_repair_space(*map, &RepairSpace::record_sweep, map->repair_space.get_unswept_blocks());
     }
   }
-  if (is_exhausted_ && !is_frozen_) {
+  if (can_free_pages()) {
     for (const auto& [id, map] : maps_) {
       if (map->is_removed) {
         free_removed_pages(*map);
@@ -689,24 +692,47 @@ void MapUpdater::free_removed_pages(BlockMap& map) {
         count_load();
         cache_.fetch(map, {page->first}, [this, owner = maps_.at(map.id)](const PageCache::Pins&) {
           --load_count_;
-          if (is_exhausted_ && !is_frozen_) {  // While the page is pinned.
+          if (can_free_pages()) {  // While the page is pinned.
             free_removed_pages(*owner);
           }
         });
       }
       return;
     }
-    count_probe("store.removed_page_freed");
     --remaining_steps_;
-    for (const MapEntry& entry : summary.cached->entries) {
-      if (entry.is_data()) {
-        release_data_entry(map, entry);
-      }
-    }
-    cache_.remove_page(summary);
-    page = map.pages.erase(page);
-    update_excess_pages(map);
+    page = free_page(map, page);
   }
+}
+
+// The same for the loaded pages in `range` of which the overlay replaces every entry.
+void MapUpdater::free_covered_pages(BlockMap& map, Interval range) {
+  if (map.pages.empty()) {
+    return;
+  }
+  const auto is_covered = [&](const MapEntry& entry) {
+    return map.is_covered_by_overlay(entry.get_range());
+  };
+  for (auto page = map.find_page(range.begin);
+       page != map.pages.end() && page->first < range.end;) {
+    const bool can_free = page->first != 0 && page->second.is_loaded() &&
+                          !std::prev(page)->second.is_damaged &&
+                          std::ranges::all_of(page->second.cached->entries, is_covered);
+    page = can_free ? free_page(map, page) : std::next(page);
+  }
+}
+
+// Requires a loaded page. Returns the next one.
+MapUpdater::Page MapUpdater::free_page(BlockMap& map, Page page) {
+  count_probe("store.page_freed_without_a_write");
+  for (const MapEntry& entry : page->second.cached->entries) {
+    if (entry.is_data()) {
+      release_data_entry(map, entry);
+    }
+  }
+  cache_.remove_page(page->second);
+  page = map.pages.erase(page);
+  update_excess_pages(map);
+  return page;
 }
 
 void MapUpdater::release_data_entry(BlockMap& map, const MapEntry& entry) {

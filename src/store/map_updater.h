@@ -40,7 +40,8 @@ class MapUpdater {
   void remove_map(BlockMap& map);
   // Replaces whatever `map` holds in the range of `entry`, and releases the replaced data.
   void put(BlockMap& map, const MapEntry& entry);
-  // Puts a hole, and merges it at once as far as its pages are loaded.
+  // Puts a hole, and merges it at once as far as its pages are loaded. In an exhausted store it
+  // frees the pages that it empties instead.
   void erase_entries(BlockMap& map, Interval range);
 
   void set_tombstone_merging(BlockMap& map, TombstoneMerging merging);
@@ -55,11 +56,12 @@ class MapUpdater {
   // Returns whether background work remains that depends neither on a damaged page nor on the end
   // of an exhaustion.
   [[nodiscard]] bool is_busy() const;
-  // Declares whether a page can get a location only after a map was removed. Until then, entries
+  // Declares whether a page can get a location only after another was freed. Until then, entries
   // stay in the overlays.
   void set_exhausted(bool is_exhausted);
   [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   [[nodiscard]] bool can_merge() const { return !is_frozen_ && cache_.can_modify_pages(); }
+  [[nodiscard]] bool can_free_pages() const { return !is_frozen_ && is_exhausted_; }
   // Queues the pages of `map` that can be joined or compacted.
   void find_sparse_pages(BlockMap& map);
 
@@ -126,6 +128,8 @@ class MapUpdater {
   void join_pages(BlockMap& map, Page right);
   void remove_empty_page(BlockMap& map);
   void free_removed_pages(BlockMap& map);
+  void free_covered_pages(BlockMap& map, Interval range);
+  Page free_page(BlockMap& map, Page page);
   void release_data_entry(BlockMap& map, const MapEntry& entry);
   void keep_repair_space(BlockMap& map, const MapEntry& entry);
   void drop_page(BlockMap& map, Page page);

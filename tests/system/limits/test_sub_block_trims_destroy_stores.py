@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster import REPOSITORY
-from harness import BLOCK_SIZE, CATENA_BINARY, SetupError, make_block, require_condition
+from harness import BLOCK_SIZE, CATENA_BINARY, SetupError, make_block, require_condition, wait_until
 
 SERVERS = ["storage-1", "storage-2", "storage-3"]
 BYSTANDER_BLOCKS = 768  # 3 MiB, on servers of 4 MiB.
@@ -87,6 +87,7 @@ def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster
 
     client = cluster.connect_client("bystander")
     assert client.read_data(0, BYSTANDER_BLOCKS) == expected_content
-    cluster.run_command("volume", "delete", "v", "--force")
+    cluster.run_command("snapshot", "delete", "v@s")
+    assert wait_until(lambda: cluster.get_status()["space"]["lowest_free_fraction"] > 0.1, 120)
     client.write_data(make_block("A"), 0)
     assert client.read_data(0) == make_block("A") and cluster.wait_for_health()

@@ -16,6 +16,9 @@ never caught up, and one block that was lost on every copy stopped all writes an
 **Options.** A fixed share for each slot would be under one page on small stores. A share for each tenant needs the store to know tenants. With the dynamic limit,
 a tenant still needs about 2.5 ln(pages) clones on one server, some 35 at 1 TiB, to take all of the trims' half; the other volumes then keep only the share of their data.
 
+**A regression.** At first a copy too could take only two thirds of the pool. An independent tester of the fix (a model) showed that a volume which 0.3.0 had let
+take more then never regained its third copy. `RecoveryCopiesAsManyTombstonesAsAnEarlierVersionHasAdmitted` covers it.
+
 **Cost.** One volume's trims get a sixth of the earlier limit: 18,000 instead of 110,000 on a server of 8 MiB, and about 70 million at 1 TiB, plus the share of its data. A volume with a
 large lost range can get `ENOSPC` for trims until the repair, where its replica used to leave the chain. A commit message costs one more virtual call.
 

@@ -111,7 +111,7 @@ struct BlockMap {
   TombstoneMerging tombstone_merging = TombstoneMerging::kNone;
   bool is_removed = false;
   bool has_replayed_loss = false;  // See RepairSpace::add_released_blocks.
-  RepairSpace repair_space;  // Changed through MapUpdater::update_repair_space.
+  RepairSpace repair_space;        // Changed through MapUpdater::update_repair_space.
 
   // State of the MapUpdater.
   bool is_queued = false;

@@ -74,7 +74,7 @@ bool LayerStack::has_map_space(MapDemand demand) const {
     return false;
   }
   return (demand == MapDemand::kRecord && has_limited_trims) ||
-         updater_.has_share_for_recovery(base_map);
+         updater_.has_share_for_recovery(base_map, demand);
 }
 
 void LayerStack::set_layout(const LayerLayout& layout) {

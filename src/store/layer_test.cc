@@ -174,6 +174,15 @@ TEST_F(LayerTest, TrimsOfOneReplicaLeaveAShareToOthersAndToRecovery) {
   EXPECT_GT(trim_new_clone(*this, 3), first_count / 2);
 }
 
+// Version 0.3.0 admitted six times as many trims of one replica.
+TEST_F(LayerTest, RecoveryCopiesAsManyTombstonesAsAnEarlierVersionHasAdmitted) {
+  const std::uint64_t count = trim_new_clone(*this, 2);
+  for (std::uint64_t index = count; index < 5 * count; ++index) {
+    zero({2 * index, (2 * index) + 1}, 2);
+  }
+  EXPECT_TRUE(store->has_map_space(2, MapDemand::kCopiedTombstones));
+}
+
 TEST_F(LayerTest, DataEntitlesItsReplicaToTombstonesThatOthersCannotTake) {
   store->mark_complete(kVolume);
   fill_blocks({0, 1000});

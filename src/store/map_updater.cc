@@ -602,10 +602,12 @@ bool MapUpdater::has_share_for_trims(const BlockMap& map) {
                         has_overflow_space(kMaxUsedPercentForTrims));
 }
 
-// One replica gets at most twice as many as remain.
-bool MapUpdater::has_share_for_recovery(const BlockMap& map) {
+// The source of a copy bounds its tombstones. Nothing bounds those of records, so for these one
+// replica gets at most twice as many pages as remain.
+bool MapUpdater::has_share_for_recovery(const BlockMap& map, MapDemand demand) {
   const std::uint64_t count = count_excess_pages(map);
-  return count == 0 || (excess_page_count_ + (count / 2) < get_max_excess_pages() &&
+  const std::uint64_t margin = demand == MapDemand::kRecord ? count / 2 : 0;
+  return count == 0 || (excess_page_count_ + margin < get_max_excess_pages() &&
                         has_overflow_space(kMaxUsedPercentForRecovery));
 }
 

@@ -91,7 +91,7 @@ class MapUpdater {
   [[nodiscard]] bool has_excess_pages() const { return excess_page_count_ != 0; }
   // The following two return whether the replica of `map` may get another excess page.
   [[nodiscard]] bool has_share_for_trims(const BlockMap& map);
-  [[nodiscard]] bool has_share_for_recovery(const BlockMap& map);
+  [[nodiscard]] bool has_share_for_recovery(const BlockMap& map, MapDemand demand);
   // Returns whether more entries above the unreadable pages of `map` would fill the store.
   [[nodiscard]] bool is_blocked_by_unreadable_pages(const BlockMap& map);
   // Returns whether background work has lowered the used blocks since the previous call.

@@ -13,7 +13,11 @@ every disconnecting one that has unread requests, and reads nothing before its s
 first it made a reconnecting owner wait for the held write of a draining connection. It now skips those, and ends after 10 s
 without progress.
 
-**Cost.** A new client waits for the throttled reads of one that has disconnected. A successor on another gateway still cannot
+**A regression,** found by an independent tester of the fixes (a model): any unread request counted as a write, so reads that waited for a
+stalled parent held every new client. The gateway now reads ahead, and waits only for a write.
+
+**Cost.** A new client waits for the throttled requests of a writer that has disconnected. A successor on another gateway still cannot
 know of a first write that has not been read.
 
-**Tests.** `test_killed_tcp_client_outdates_its_successor.py`, `test_new_client_overtakes_disconnect.py`.
+**Tests.** `test_killed_tcp_client_outdates_its_successor.py`, `test_new_client_overtakes_disconnect.py`,
+`test_exited_reader_blocks_new_clients.py`.

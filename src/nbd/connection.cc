@@ -149,11 +149,11 @@ bool Connection::poll_socket(short events) const {
   return ::poll(&request, 1, 0) > 0;
 }
 
-bool Connection::may_pass_session_to(const Connection& later) const {
+bool Connection::may_pass_session_to(const Connection& later) {
   return is_same_client(state_.identity, later.state_.identity) && must_precede(later);
 }
 
-bool Connection::must_precede(const Connection& later) const {
+bool Connection::must_precede(const Connection& later) {
   if (phase_ == Phase::kServing && is_paused_ && stream_.is_send_blocked()) {
     return false;  // Only its client can end that.
   }
@@ -161,11 +161,18 @@ bool Connection::must_precede(const Connection& later) const {
     return is_disconnecting();
   }
   // A draining client returns, and its held write may wait for `later`.
-  const bool may_have_write = may_write_ || (backlog_ != nullptr && backlog_->may_have_requests());
-  return may_have_write && phase_ != Phase::kDraining &&
+  return phase_ != Phase::kDraining &&
          loop_.get_time() - std::max(completion_time_, later.state_.start_time) <
              kPredecessorTimeout &&
-         is_disconnecting();
+         is_disconnecting() && may_still_write();
+}
+
+bool Connection::may_still_write() {
+  if (may_write_ || backlog_ == nullptr || !backlog_->may_have_requests()) {
+    return may_write_;
+  }
+  return !stream_.is_paused() || may_have_unread_write() ||
+         stream_.get_input_size() >= kMaxReadAheadBytes;
 }
 
 bool Connection::check_stalled() {

@@ -41,9 +41,9 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   [[nodiscard]] bool was_attached() const { return was_attached_; }
   [[nodiscard]] bool has_started() const { return has_started_; }
   // Returns whether the end of this connection decides which session `later` gets.
-  [[nodiscard]] bool may_pass_session_to(const Connection& later) const;
+  [[nodiscard]] bool may_pass_session_to(const Connection& later);
   // Returns whether `later` may not start yet.
-  [[nodiscard]] bool must_precede(const Connection& later) const;
+  [[nodiscard]] bool must_precede(const Connection& later);
   // Makes the first write of `successor` wait for the requests that its client has sent here. A TCP
   // client may have abandoned them without any sign, because its FIN waits behind them or was lost.
   void mark_backlog(Connection& successor);
@@ -78,6 +78,8 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
                                                            bool (*predicate)(Command)) const;
   // Reads ahead. Returns whether the input of the stream may have a write that has not started.
   bool may_have_unread_write();
+  // For a client that has left. Returns false if it has sent no write.
+  bool may_still_write();
   // Returns false, and pauses the connection, while pending_request_ waits for memory.
   bool reserve_memory();
   MemoryBudget::Reservation take_pending_memory();

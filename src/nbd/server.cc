@@ -160,7 +160,7 @@ void Server::start_waiting_connections(VolumeId volume) {
     if (connection.has_started()) {
       continue;
     }
-    const auto has_earlier = [&](bool (Connection::*predicate)(const Connection&) const) {
+    const auto has_earlier = [&](bool (Connection::*predicate)(const Connection&)) {
       return std::any_of(connections.begin(), position,
                          [&](const auto& earlier) { return ((*earlier).*predicate)(connection); });
     };

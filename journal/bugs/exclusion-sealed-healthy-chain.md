@@ -13,6 +13,7 @@ A probe before the first seal was rejected: it costs two more messages for each 
 
 **Cost.** The survivor's own seal no longer overlaps the round trip.
 
-**What remains.** A temporary member that fails or lacks the space after its seal still stalls the volume until there is a leader.
+**What remains.** A temporary member that fails or lacks the space after its seal still stalls the volume until there is a leader
+(`KnownIssueTemporaryMemberThatFailsAfterItsSealStallsTheReturnedChain`).
 
 **Test.** `ExclusionTest.LostTemporaryMemberDoesNotStallTheReturnedChain`.

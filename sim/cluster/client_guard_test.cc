@@ -70,5 +70,20 @@ TEST_F(ClientGuardTest, UnheardHeadAndGatewayDoNotPreventTheDeletionOfAnUnusedVo
       execute_admin_request(*cluster_, parse_admin_request("delete_volume { name: 'v1' }")));
 }
 
+// Asserts that a known issue still occurs. See journal/bugs/guard-on-last-report.md.
+TEST_F(ClientGuardTest, KnownIssueClientThatStartsBeforeTheDeletionCommitsIsNotSeen) {
+  get_guest().get_volume().expected_errors.insert(IoStatus::kDeleted);
+  cluster_->get_metadata_cluster().get_options().commit_delay = 400ms;
+  std::optional<bool> is_deleted;
+  submit_admin_request(*cluster_, parse_admin_request("delete_volume { name: 'v1' }"),
+                       [&](const auto& response) { is_deleted = response.has_value(); });
+  world_.run_for(20ms);
+  start_guest();
+  complete_write(kFirstBlock);
+  EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
+  ASSERT_TRUE(world_.run_until([&] { return is_deleted.has_value(); }, 10s));
+  EXPECT_EQ(is_deleted, true);
+}
+
 }  // namespace
 }  // namespace catena::sim

@@ -305,6 +305,26 @@ TEST_F(ExclusionTest, LostTemporaryMemberDoesNotStallTheReturnedChain) {
   expect_healing_without_loss();
 }
 
+// Asserts that a known issue still occurs. See journal/bugs/exclusion-sealed-healthy-chain.md.
+TEST_F(ExclusionTest, KnownIssueTemporaryMemberThatFailsAfterItsSealStallsTheReturnedChain) {
+  start_chain();
+  cut_off(kHeadAndTail);
+  wait_for_notice();
+  world_.run_for(5ms);
+  stop_config_service();
+  get_guest().write(kFirstBlock);
+  wait_for_message([](const Message& message) {
+    return message.type == MessageType::kChangeRequest &&
+           parse_body<proto::ChangeRequest>(message).step() == proto::ChangeRequest::PREPARE;
+  });
+  stop_nodes({find_temporary_member()});
+  cluster_->get_network().heal();
+  world_.run_for(30s);
+  EXPECT_FALSE(get_guest().is_idle());
+  start_config_service();
+  expect_healing_without_loss();
+}
+
 TEST_F(ExclusionTest, RemovalAndSalvageRespectAnUnrecordedTemporaryMember) {
   start_chain();
   cut_off(kHeadAndTail);

@@ -36,7 +36,8 @@ class MetadataCluster::Client final : public MetadataStore {
     const bool is_lost = !is_connected() || (is_ambiguous && random.draw_chance(0.3));
     const Duration latency = is_ambiguous || is_lost ? 500ms : options.maximum_commit_latency;
     const Duration now = cluster_.world_.get_time();
-    const Duration apply_time = now + random.draw_duration(kMinimumLatency, latency);
+    const Duration apply_time =
+        now + options.commit_delay + random.draw_duration(kMinimumLatency, latency);
     const Duration reply_time =
         (is_ambiguous ? now : apply_time) + random.draw_duration(kMinimumLatency, latency);
     const auto is_applied = std::make_shared<bool>(false);

@@ -17,6 +17,7 @@ inline constexpr NodeId kMetadataNode = make_node_id(Role::kOperator, 99);
 
 struct MetadataOptions {
   Duration maximum_commit_latency = 2ms;
+  Duration commit_delay{0};  // Added to each commit.
   Duration maximum_watch_lag = 5ms;
   Duration leader_timeout = 1s;
   // A commit reports a timeout, and takes effect before that, afterwards or never.

@@ -222,6 +222,21 @@ TEST_F(ClientSessionTest, VoidedWritesOfAKilledClientAreDropped) {
   EXPECT_THAT(take_writes(), IsEmpty());
 }
 
+TEST_F(ClientSessionTest, NewClientFindsARestoredVolumeWhoseEpochTheLeaderLacks) {
+  auto attachment = attach_as_owner();
+  const proto::Volume committed = record_;
+  set_chain({kHead, kMiddle});
+  deliver_protobuf(kHead, MessageType::kChainUpdate, record_);
+  const Epoch saved_epoch = std::exchange(record_, committed).epoch();
+  attachment.reset();
+  restart_gateway();
+
+  identity_ = make_identity("other");
+  ASSERT_TRUE(find_volume("disk"));
+  attachment = start_attachment();
+  EXPECT_EQ(take_ownership_request(OwnershipRequest::OPEN).epoch(), saved_epoch);
+}
+
 TEST_F(ClientSessionTest, HandoverGoesToTheNewestClientAndIsSavedBeforeItsReply) {
   const auto older = attach_volume();
   identity_ = make_identity("target");

@@ -201,12 +201,18 @@ void VolumeClient::update_record(const proto::Volume& record) {
     return;
   }
   check_rollbacks(record);
-  const bool was_restored = record.epoch() >= record_.epoch() && std::exchange(is_restored_, false);
+  const bool was_restored = std::exchange(is_restored_, false);
   if (!was_restored && std::pair(record.epoch(), record.revision()) <=
                            std::pair(record_.epoch(), record_.revision())) {
     return;
   }
   const proto::Volume previous = std::exchange(record_, record);
+  if (record.epoch() < previous.epoch()) {
+    // The members have decided the saved epoch, and the config service has yet to adopt it.
+    record_.set_epoch(previous.epoch());
+    *record_.mutable_members() = previous.members();
+    *record_.mutable_snapshot_losses() = previous.snapshot_losses();
+  }
   if (record.revision() < previous.revision()) {
     // The members built this epoch's record on their own copy, whose spec may be outdated.
     *record_.mutable_spec() = previous.spec();

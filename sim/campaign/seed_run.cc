@@ -166,6 +166,9 @@ class SeedRun {
       check_rebuild(random_.draw_chance(0.7) ? backup : MetadataBatch());
     }
     clones_.delete_all_volumes();
+    if (can_clone() && !is_space_scarce() && random_.draw_chance(0.2)) {
+      check_guests_on_clones();
+    }
     get_probe_counts()["sim.operations"] += workload_.get_success_count();
     get_probe_counts()["sim.virtual_seconds"] += world_.get_time() / 1s;
     return cluster_.get_digest();
@@ -417,6 +420,29 @@ class SeedRun {
     snapshots_.stop();
     clones_.set_random_steps(false);
     injector_.stop();
+  }
+
+  // The other phases and the SnapshotUser do not expect such guests, so this one comes last.
+  void check_guests_on_clones() {
+    const std::vector<std::string> names = start_guests_on_clones(cluster_, workload_);
+    const Duration duration = random_.draw_choice<Duration>({2s, 8s});
+    const Duration end_time = world_.get_time() + duration;
+    for (const std::string& name : names) {
+      if (random_.draw_chance(0.7)) {
+        start_flattening(cluster_, name, random_.draw_duration(0s, duration / 2));
+      }
+    }
+    injector_.start(duration / random_.draw_choice({2, 10}), /*may_destroy_data=*/false);
+    while (world_.get_time() < end_time) {
+      const Duration mean_delay = duration * queue_burst() / kMinOperationCount;
+      world_.run_for(random_.draw_duration(0ns, 2 * mean_delay));
+    }
+    injector_.stop();
+    wait_for_guests("liveness of guests on clones");
+    wait_until_healthy(cluster_);
+    check_settled_clones(cluster_);
+    workload_.read_volumes();
+    check_healed_stores(cluster_);
   }
 
   // A chain that has lost copies cannot serve I/O if that would take a server below the space

@@ -16,7 +16,14 @@ class VolumeChecker {
   VolumeChecker(std::string name, std::uint64_t sector_count)
       : name_(std::move(name)), sector_count_(sector_count), history_(sector_count) {}
 
-  // Unlike the volume's name in the cluster, it is never reused.
+  // Returns the checker of a clone of the present content. No operation may be pending.
+  [[nodiscard]] VolumeChecker make_clone() const {
+    VolumeChecker clone(name_, sector_count_);
+    clone.history_ = history_;
+    return clone;
+  }
+
+  // Unlike the volume's name in the cluster, it is never reused, except by its clones.
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::uint64_t get_sector_count() const { return sector_count_; }
 

@@ -1,5 +1,5 @@
 // Requests of a clone that cross its ancestors.
-#include "sim/checks/message_body.h"
+#include "base/probe.h"
 #include "sim/cluster/clone_fixture.h"
 
 namespace catena::sim {
@@ -71,8 +71,11 @@ TEST_F(CloneReadTest, DisconnectFreesWhatWaitsForTheParentAndSparesTheOtherReade
               [&](const IoResult& result) { statuses_.push_back(result.status); });
   world_.run_for(1s);
 
+  const std::uint64_t cancelled_count = get_probe_counts()["gateway.orphaned_request_cancelled"];
   attachment_ = nullptr;
   EXPECT_EQ(resource.use_count(), 1);
+  // Their requests to the parent end too.
+  EXPECT_GT(get_probe_counts()["gateway.orphaned_request_cancelled"], cancelled_count);
   start_servers();
   ASSERT_TRUE(world_.run_until([&] { return !statuses_.empty(); }, 60s));
   EXPECT_EQ(statuses_, std::vector{IoStatus::kOk});

@@ -34,16 +34,32 @@ void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gate
   GuestVolume& volume = volumes_.emplace_back(
       VolumeChecker(fmt::format("v{}", number), size / kSectorSize), std::move(expected_errors));
   volume.name = reused_name.empty() ? volume.checker.get_name() : reused_name;
-  submit_request(fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}",
-                             volume.name, size, number),
-                 [this, &volume, gateways = std::move(gateways), mix](bool is_created) {
-                   volume.id = is_created
-                                   ? cluster_.get_metadata().get_volume_names().at(volume.name)
-                                   : VolumeId{0};
-                   for (const NodeId gateway : is_created ? gateways : std::vector<NodeId>()) {
-                     guests_.emplace_back(cluster_, gateway, volume, mix).connect();
-                   }
-                 });
+  submit_creation(fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}",
+                              volume.name, size, number),
+                  volume, std::move(gateways), mix);
+}
+
+std::string Workload::clone_volume(const GuestVolume& source, const std::string& snapshot,
+                                   std::vector<NodeId> gateways, const OperationMix& mix) {
+  const std::uint64_t number = volumes_.size() + 1;
+  GuestVolume& volume = volumes_.emplace_back(source.checker.make_clone());
+  volume.name = fmt::format("v{}", number);
+  submit_creation(
+      fmt::format("clone_volume {{ name: '{}' snapshot: '{}' new_name: '{}' request_id: {} }}",
+                  source.name, snapshot, volume.name, number),
+      volume, std::move(gateways), mix);
+  return volume.name;
+}
+
+void Workload::submit_creation(const std::string& text, GuestVolume& volume,
+                               std::vector<NodeId> gateways, const OperationMix& mix) {
+  submit_request(text, [this, &volume, gateways = std::move(gateways), mix](bool is_created) {
+    volume.id =
+        is_created ? cluster_.get_metadata().get_volume_names().at(volume.name) : VolumeId{0};
+    for (const NodeId gateway : is_created ? gateways : std::vector<NodeId>()) {
+      guests_.emplace_back(cluster_, gateway, volume, mix).connect();
+    }
+  });
 }
 
 void Workload::delete_volume(GuestVolume& volume, std::function<void()> callback) {

@@ -22,6 +22,10 @@ class Workload {
   void create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
                      const OperationMix& mix, std::set<IoStatus> expected_errors = {},
                      const std::string& reused_name = {});
+  // The same for a clone of `snapshot`, which has the present content of the idle `source`. Returns
+  // its name.
+  std::string clone_volume(const GuestVolume& source, const std::string& snapshot,
+                           std::vector<NodeId> gateways, const OperationMix& mix);
   // `callback` runs if this call has deleted the volume.
   void delete_volume(GuestVolume& volume, std::function<void()> callback = [] {});
   // Run `catena volume attach` and `catena volume handover` with the guest's volume and gateway.
@@ -42,6 +46,8 @@ class Workload {
 
  private:
   void submit_request(const std::string& text, std::function<void(bool is_ok)> completion);
+  void submit_creation(const std::string& text, GuestVolume& volume, std::vector<NodeId> gateways,
+                       const OperationMix& mix);
   void submit_command(std::string_view operation, Guest& guest, bool is_handover);
 
   Cluster& cluster_;

@@ -308,17 +308,20 @@ Problem explain_copies(const ZoneView& zone, const VolumeState& volume) {
   return problem;
 }
 
-void add_flattening_problem(const ZoneView& zone, Problems& problems) {
-  Problem problem{.kind = "flattening_waits", .severity = Severity::kNotice};
+// The flattenings that wait for the same reason share one problem.
+void add_flattening_problems(const ZoneView& zone, Problems& problems) {
+  std::map<std::string_view, std::vector<VolumeId>> volumes;
   for (const auto& [id, wait] : zone.catalog.get_snapshots().get_flattening_volumes()) {
-    if (!wait.empty() && (problem.reason.empty() || problem.reason == wait)) {
-      problem.reason = wait;
-      problem.volumes.push_back(id);
+    if (!wait.empty()) {
+      const bool is_listed = volumes.size() < kMaxProblemsPerKind || volumes.contains(wait);
+      volumes[is_listed ? std::string_view(wait) : "other reasons"].push_back(id);
     }
   }
-  if (!problem.volumes.empty()) {
-    problem.reason = "flattening waits: " + problem.reason;
-    problems.push_back(std::move(problem));
+  for (auto& [wait, ids] : volumes) {
+    problems.push_back({.kind = "flattening_waits",
+                        .severity = Severity::kNotice,
+                        .reason = fmt::format("flattening waits: {}", wait),
+                        .volumes = std::move(ids)});
   }
 }
 
@@ -388,7 +391,7 @@ void add_problems(const ZoneView& zone, admin::ClusterStatus& status) {
   std::ranges::move(list_server_problems(zone), std::back_inserter(problems));
   add_volume_problems(zone, problems);
   add_format_problems(zone, problems);
-  add_flattening_problem(zone, problems);
+  add_flattening_problems(zone, problems);
   for (const Problem& problem : problems) {
     *status.add_problems() = describe_problem(zone, problem);
   }

@@ -20,8 +20,9 @@ guest wrote is never interpreted. A qcow2 file of exactly that size under anothe
 **The read-back** has `qemu-img map` interpret the new file, and compares a checksum of its allocated clusters with that of what was read from
 the snapshot. It does not ask the chain for the changed blocks a second time.
 
-**Replacing an image** breaks the increments above it without a trace, because QEMU checks nothing in a restore. `--force` therefore reads the headers
-of the other files in the directory. An increment in another directory is not found.
+**Replacing an image** breaks the increments above it without a trace, because QEMU checks nothing in a restore. Every export therefore reads the headers
+of the other files in the directory. An increment in another directory is not found. The first version did so only for `--force`, and resolved a link only in
+the last component of `--backing`. A tester then renamed the base before the next full export, and named it through a linked directory.
 
 **An unchained increment** keeps Catena's header extension after `qemu-img rebase -b ''`, with or without `-u`. The two differ in that the safe form
 appends the copied clusters, so the import looks at the end of the file. It also refuses a safely rebased file that needed no cluster of its base;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/assign_or_return.h"
 #include "base/checksum.h"
@@ -72,11 +73,9 @@ Result<std::string> resolve_backing_name(const std::filesystem::path& link_path,
                       "--backing names '{}', expected an existing file other than FILE",
                       backing_path.string());
   }
-  // A link such as `latest` leads to another image after the next backup.
-  if (is_symlink(backing_path, error)) {
-    name = name.is_absolute() ? canonical(backing_path, error)
-                              : relative(backing_path, path.parent_path(), error);
-  }
+  // A link such as `latest`, in any component, leads to another image after the next backup.
+  name = name.is_absolute() ? canonical(backing_path, error)
+                            : relative(backing_path, path.parent_path(), error);
   if (error) {
     return make_file_error("follow", backing_path, error.value());
   }
@@ -178,31 +177,40 @@ Status write_backup_record(const std::filesystem::path& path, const std::string&
   return {};
 }
 
-Status check_no_dependent_increment(const std::filesystem::path& path, const std::string& identity,
+Status check_no_dependent_increment(const std::filesystem::path& link_path,
+                                    const std::filesystem::path& path, const std::string& identity,
                                     const std::string& format) {
-  std::error_code error;
-  if (!exists(path, error)) {
-    return {};
-  }
-  for (std::filesystem::directory_iterator entry(path.parent_path(), error), end;
-       !error && entry != end; entry.increment(error)) {
-    std::error_code ignored;
+  std::error_code ignored;
+  const std::filesystem::path canonical_path = weakly_canonical(path, ignored);
+  const auto is_broken_by_export = [&](const std::filesystem::directory_entry& entry) {
     const std::optional<Qcow2Header> header =
-        entry->is_regular_file(ignored) ? read_qcow2_header(*entry) : std::nullopt;
-    if (!header || !header->extensions.contains(Qcow2Extension::kOverlay) ||
-        is_same_file(*entry, path) ||
-        !is_same_file(path.parent_path() / header->backing_name, path)) {
-      continue;
+        entry.is_regular_file(ignored) ? read_qcow2_header(entry) : std::nullopt;
+    return header && header->extensions.contains(Qcow2Extension::kOverlay) &&
+           !is_same_file(entry, path) &&
+           weakly_canonical(
+               follow_symlinks(entry.path().parent_path() / header->backing_name).value_or(""),
+               ignored) == canonical_path &&
+           (identity.empty() || header->get_extension(Qcow2Extension::kBackingFormat) != format ||
+            get_base_identity(header->get_extension(Qcow2Extension::kBackupRecord)) != identity);
+  };
+  for (const std::filesystem::path& directory :
+       std::set{link_path.parent_path(), path.parent_path()}) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (is_broken_by_export(*entry)) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "'{}' is the backing file of '{}', which would then restore wrong data: "
+                          "choose another name, or delete the increments that depend on it",
+                          path.string(), entry->path().string());
+      }
     }
-    if (identity.empty() || header->get_extension(Qcow2Extension::kBackingFormat) != format ||
-        get_base_identity(header->get_extension(Qcow2Extension::kBackupRecord)) != identity) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "'{}' is the backing file of '{}', which would then restore wrong data: "
-                        "choose another name, or delete the increments that depend on it",
-                        path.string(), entry->path().string());
+    // A directory that may only be written takes new files.
+    if (error && exists(path, ignored)) {
+      return make_file_error("list", directory, error.value());
     }
   }
-  return error ? make_file_error("list", path.parent_path(), error.value()) : Status();
+  return {};
 }
 
 }  // namespace catena

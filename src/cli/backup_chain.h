@@ -48,9 +48,10 @@ Status write_backup_record(const std::filesystem::path& path, const std::string&
                            const std::string& base_identity = "",
                            const std::string& backing_name = "");
 
-// Fails if an increment in the directory of `path` has it as its backing file, unless an image of
-// the snapshot `identity` in `format` serves that increment too.
-Status check_no_dependent_increment(const std::filesystem::path& path, const std::string& identity,
+// Fails if an increment beside `path` or `link_path` names it as its backing file, also if it does
+// not exist, unless an image of the snapshot `identity` in `format` serves that increment too.
+Status check_no_dependent_increment(const std::filesystem::path& link_path,
+                                    const std::filesystem::path& path, const std::string& identity,
                                     const std::string& format);
 
 }  // namespace catena

@@ -402,7 +402,8 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
   CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_exportable_volume(client, options));
   CATENA_RETURN_IF_ERROR(check_output_file(path, options));
-  CATENA_RETURN_IF_ERROR(check_no_dependent_increment(path, "", ""));
+  CATENA_RETURN_IF_ERROR(
+      check_no_dependent_increment(std::filesystem::absolute(options.file), path, "", ""));
   const std::string export_name = format_export_name(volume.name(), volume.id());
   CATENA_ASSIGN_OR_RETURN(const std::string image_name,
                           get_volume_image_name(cluster, options, export_name));
@@ -488,7 +489,8 @@ Status export_changes(const ClusterConfig& cluster, const ImageOptions& options,
     CATENA_ASSIGN_OR_RETURN(
         base, verify_base(cluster, options, path, path.parent_path() / backing_name, older));
   }
-  CATENA_RETURN_IF_ERROR(check_no_dependent_increment(path, base.empty() ? "" : identity, "qcow2"));
+  CATENA_RETURN_IF_ERROR(check_no_dependent_increment(std::filesystem::absolute(options.file), path,
+                                                      base.empty() ? "" : identity, "qcow2"));
   CATENA_ASSIGN_OR_RETURN(const NbdServer server, find_server(cluster, options));
   CATENA_ASSIGN_OR_RETURN(const SocketAddress address, server.resolve_address());
   const IncrementalExport source{address, older, newer,
@@ -548,7 +550,8 @@ Status export_snapshot(const ClusterConfig& cluster, const ImageOptions& options
   }
   const std::string identity = format_snapshot_identity(cluster.cluster_id, *snapshot);
   const std::string format = get_image_format(options.file, options.format);
-  CATENA_RETURN_IF_ERROR(check_no_dependent_increment(path, identity, format));
+  CATENA_RETURN_IF_ERROR(check_no_dependent_increment(std::filesystem::absolute(options.file), path,
+                                                      identity, format));
   CATENA_ASSIGN_OR_RETURN(const VolumeSource source, open_snapshot(cluster, options, *snapshot));
   CATENA_RETURN_IF_ERROR(
       write_output_file(path, options, [&](const std::filesystem::path& temporary_path) -> Status {

@@ -129,6 +129,28 @@ def test_link_to_the_latest_image_is_recorded_as_its_target(cluster, chain_direc
     assert_restores(cluster, link, "v@c")
 
 
+def test_linked_directory_is_recorded_as_its_target(cluster, chain_directory, work_directory):
+    link, next_directory = work_directory / "latest", work_directory / "next"
+    next_directory.mkdir()
+    link.symlink_to(chain_directory.name)
+    cluster.run(*format_increment_command(next_directory, "c", "b", "../latest/b.qcow2"))
+    link.unlink()
+    assert_restores(cluster, next_directory / "c.qcow2", "v@c")
+
+
+@pytest.mark.parametrize("is_linked", [False, True], ids=["renamed", "linked"])
+def test_no_other_snapshot_takes_the_name_of_a_base(cluster, chain_directory, work_directory,
+                                                    is_linked):
+    full = chain_directory / "a.qcow2"
+    moved = full.rename(work_directory / "moved.qcow2")
+    if is_linked:
+        full.symlink_to(moved)
+    assert "is the backing file of" in cluster.run_failing("snapshot", "export", "v@c", full,
+                                                           "--force")
+    cluster.run("snapshot", "export", "v@a", full, "--force")
+    assert_restores(cluster, chain_directory / "b.qcow2", "v@b")
+
+
 def test_force_replaces_no_image_that_an_increment_needs(cluster, chain_directory):
     full = chain_directory / "a.qcow2"
     assert "its own base" in cluster.run_failing("snapshot", "export", "v@c", full, "--force",

@@ -8,6 +8,7 @@
 
 **Fix.** A clone records whether its parent snapshot has a parent, and `list_ancestors` stops there. Flattening and health use the same list.
 
-**Cost.** A clone that 0.3.0 has created lacks the record, and is counted as before.
+A clone that 0.3.0 has created lacks the record, and a tester of the fix saw that it would be reported as unavailable for an ancestor that it does not read.
+The leader adds the record when it reads the parent's table.
 
-**Test.** `test_clone_depth_counts_flattened_ancestors.py`.
+**Test.** `test_clone_depth_counts_flattened_ancestors.py`, and `test_health_of_independent_clone.py`.

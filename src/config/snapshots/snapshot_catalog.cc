@@ -42,6 +42,41 @@ void SnapshotCatalog::handle_statuses(
 void SnapshotCatalog::handle_report(const proto::SnapshotReport& report) {
   apply_summary(report.volume_id(), report.epoch(), report.summary());
   jobs_.handle_report(report);
+  mark_independent_parents(report);
+}
+
+void SnapshotCatalog::mark_independent_parents(const proto::SnapshotReport& report) {
+  const proto::VolumeRecord* parent = catalog_.find_volume(report.volume_id());
+  if (parent == nullptr || !reads_parent(parent->volume().spec()) ||
+      catalog_.get_phase() != LeaderPhase::kActive) {
+    return;
+  }
+  const auto& clones = catalog_.get_snapshots().get_clones();
+  std::vector<VolumeId> ids;
+  for (const proto::Snapshot& snapshot : report.table().snapshots()) {
+    if (!snapshot.has_parent()) {
+      std::transform(clones.lower_bound({report.volume_id(), snapshot.id(), 0}),
+                     clones.lower_bound({report.volume_id(), snapshot.id() + 1, 0}),
+                     std::back_inserter(ids), [](const auto& key) { return std::get<2>(key); });
+    }
+  }
+  for (const VolumeId id : ids) {
+    if (const proto::VolumeRecord* clone = catalog_.find_volume(id);
+        clone != nullptr && !clone->volume().is_deleted() &&
+        !clone->volume().spec().parent().is_independent()) {
+      catalog_.change_volume(id, VolumeWrite::kForMembers, [](proto::VolumeRecord& record) {
+        record.mutable_volume()->mutable_spec()->mutable_parent()->set_is_independent(true);
+      });
+    }
+  }
+}
+
+bool SnapshotCatalog::has_unrecorded_snapshots(VolumeId id) const {
+  const proto::SnapshotSummary& summary = catalog_.get_snapshots().get_summary(id);
+  const proto::VolumeRecord* record = catalog_.find_volume(id);
+  return record != nullptr &&
+         std::cmp_not_equal(summary.snapshot_count() + summary.hidden_ids_size(),
+                            record->snapshots().indexes_size());
 }
 
 void SnapshotCatalog::apply_summary(VolumeId id, Epoch epoch,
@@ -54,6 +89,9 @@ void SnapshotCatalog::apply_summary(VolumeId id, Epoch epoch,
   const bool is_newer = catalog_.update_snapshot_summary(id, epoch, summary);
   if (spec.is_hidden() || (is_newer && (!summary.hidden_ids().empty() || reads_parent(spec)))) {
     cleanups_.try_emplace(id);
+  }
+  if (is_newer && has_unrecorded_snapshots(id)) {
+    unrecorded_volumes_.insert(id);
   }
 }
 

@@ -51,9 +51,13 @@ class SnapshotCatalog {
   struct Cleanup {
     std::shared_ptr<const TableJobs::Job> job;
     TimePoint retry_time = kDistantPast;
+    bool needs_table = false;  // See unrecorded_volumes_.
   };
 
   void apply_summary(VolumeId id, Epoch epoch, const proto::SnapshotSummary& summary);
+  [[nodiscard]] bool has_unrecorded_snapshots(VolumeId id) const;
+  // Sets VolumeParent::is_independent in the clones that version 0.3.0 has created.
+  void mark_independent_parents(const proto::SnapshotReport& report);
   [[nodiscard]] bool may_have_unknown_clones() const;
   [[nodiscard]] bool may_have_snapshots(VolumeId id) const;
   [[nodiscard]] bool has_readers(VolumeId id) const;
@@ -72,6 +76,9 @@ class SnapshotCatalog {
   absl::btree_multiset<SnapshotKey> pins_;
   std::map<NodeId, std::deque<TimePoint>> creation_times_;  // The recent ones, by member.
   std::map<VolumeId, Cleanup> cleanups_;
+  // Their records lack snapshots, as after a leader of version 0.3.0, until a job reads their
+  // tables.
+  std::set<VolumeId> unrecorded_volumes_;
   PeriodicTask cleanup_task_;
   Lifetime lifetime_;
 };

@@ -11,6 +11,7 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr int kMaxTableQueryCount = 8;  // In one run, because each writes a record.
 
 bool is_parent_unused(const proto::VolumeSpec& spec, const proto::SnapshotSummary& summary) {
   return reads_parent(spec) && summary.table_index() != 0 && !summary.needs_parent();
@@ -30,6 +31,12 @@ void SnapshotCatalog::run_cleanups() {
   }
   for (const VolumeId id : catalog_.take_cleanup_candidates()) {
     cleanups_.try_emplace(id);
+  }
+  for (int count = 0; count < kMaxTableQueryCount && !unrecorded_volumes_.empty(); ++count) {
+    if (const VolumeId id = unrecorded_volumes_.extract(unrecorded_volumes_.begin()).value();
+        has_unrecorded_snapshots(id)) {
+      cleanups_[id].needs_table = true;
+    }
   }
   for (auto entry = cleanups_.begin(); entry != cleanups_.end();) {
     const bool is_pending = catalog_.get_time() < entry->second.retry_time ||
@@ -69,8 +76,8 @@ bool SnapshotCatalog::advance_cleanup(VolumeId id, Cleanup& cleanup) {
     return true;
   }
   const proto::SnapshotSummary& summary = catalog_.get_snapshots().get_summary(id);
-  if (has_visible_name || has_removable_snapshot(id) || is_parent_unused(spec, summary) ||
-      has_unread_live_layer(spec, summary)) {
+  if (std::exchange(cleanup.needs_table, false) || has_visible_name || has_removable_snapshot(id) ||
+      is_parent_unused(spec, summary) || has_unread_live_layer(spec, summary)) {
     cleanup.job = jobs_.start_job(id, make_cleanup_planner(id));
     return true;
   }

@@ -13,6 +13,9 @@ gateway that may not read the address, as in a deployment, presumes a fork by it
 connections, and beside an open one it inherits only the first access, so it never writes together with an unrelated process. The
 search of /proc has moved to its own thread.
 
+A run of the tests without address randomization showed that the oldest daemon of that name can be the wrong one. The record now lists the
+others, which inherit its first access, and lasts until all have exited.
+
 **Options.** Following presumed forks without a limit would pass the record of each killed `qemu -daemonize` from one machine to
 the next for ever, so a client that is a fork itself is followed only after an interruption. Equal addresses prove nothing without
 randomization, which the process's flags show.

@@ -46,6 +46,7 @@ void pass_to_fork(ClientSession& session, const ClientIdentity& fork) {
   identity.set_tenant(previous.tenant());
   identity.set_credential(previous.credential());
   *identity.mutable_sibling_processes() = previous.sibling_processes();
+  *identity.mutable_presumed_forks() = previous.presumed_forks();
 }
 
 bool is_removable(const ClientSession& session) {
@@ -176,8 +177,10 @@ ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
   const auto own = std::ranges::find_if(
       sessions_, [&](const ClientSession& session) { return is_session_of(session, identity); });
   ClientSession* session = own != sessions_.end() ? &*own : find_parent_session(identity);
-  // A presumed fork may be unrelated, so it must not write beside an open connection.
-  if (session != nullptr && (own != sessions_.end() || session->connection_count == 0)) {
+  // A presumed fork may be unrelated, so it takes over only a record that nothing else uses.
+  if (session != nullptr &&
+      (own != sessions_.end() || (session->connection_count == 0 &&
+                                  !context_.processes.is_running(session->record.identity())))) {
     resume_session(*session, identity);
   } else {
     session = &add_session(identity, session);
@@ -189,8 +192,10 @@ ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
 ClientSession* ClientTable::find_parent_session(const ClientIdentity& identity) {
   const auto parent = std::ranges::find_if(sessions_, [&](const ClientSession& session) {
     const ClientIdentity& client = session.record.identity();
-    return session.record.state() != ClientRecord::ENDED && may_have_fork(session) &&
-           may_be_fork_of(identity, client) && !context_.processes.is_running(client);
+    return session.record.state() != ClientRecord::ENDED &&
+           (std::ranges::count(client.presumed_forks(), identity.program()) != 0 ||
+            (may_have_fork(session) && may_be_fork_of(identity, client) &&
+             !context_.processes.is_running(client)));
   });
   return parent == sessions_.end() ? nullptr : &*parent;
 }
@@ -323,6 +328,15 @@ void ClientTable::handle_exit(ClientSession& session) {
     return;
   }
   count_probe("gateway.client_exited");
+  if (ClientIdentity& identity = *session.record.mutable_identity();
+      !identity.presumed_forks().empty()) {
+    identity.set_process(identity.presumed_forks(0));
+    identity.set_program(identity.process());
+    identity.mutable_presumed_forks()->DeleteSubrange(0, 1);
+    detach_session(session, ClientRecord::RELEASED);
+    watch_process(session);
+    return;
+  }
   if (!may_have_fork(session)) {
     handle_forks(session, {});
     return;
@@ -353,6 +367,9 @@ void ClientTable::handle_forks(ClientSession& session, const std::vector<ClientI
   session.is_interrupted = false;
   if (fork != forks.end()) {
     pass_to_fork(session, *fork);
+    for (auto other = fork + 1; fork->layout_id().empty() && other != forks.end(); ++other) {
+      session.record.mutable_identity()->add_presumed_forks(other->program());
+    }
     session.record.set_has_lost_connection(true);
   }
   detach_session(session, fork != forks.end() ? ClientRecord::RELEASED : ClientRecord::ENDED);

@@ -51,7 +51,7 @@ class ClientTable {
   void update_sessions();
 
  private:
-  // Returns the session of an exited process that may have forked `identity`, or null.
+  // Returns the session whose exited process may have forked `identity`, or null.
   ClientSession* find_parent_session(const proto::ClientIdentity& identity);
   // `parent` may be null.
   ClientSession& add_session(const proto::ClientIdentity& identity, const ClientSession* parent);

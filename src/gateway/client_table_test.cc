@@ -149,6 +149,22 @@ TEST_F(PresumedForkTest, KeepsTheRecordOnlyUntilItsOwnExit) {
   EXPECT_THAT(client_store_.records, IsEmpty());
 }
 
+TEST_F(PresumedForkTest, KeepsItsPastBesideAnOlderUnrelatedDaemon) {
+  client_store_.forks = {make_identity("3 1 boot"), identity_};
+  close_socket();
+  run_for(1s);
+  EXPECT_EQ(request_acquisition().first_access_index(), parent_record_.first_access_index());
+}
+
+TEST_F(PresumedForkTest, KeepsItsPastAfterAnOlderUnrelatedDaemonHasExited) {
+  client_store_.forks = {make_identity("3 1 boot"), identity_};
+  close_socket();
+  run_for(1s);
+  client_store_.exited_processes.insert("3 1 boot");
+  run_for(1s);
+  EXPECT_EQ(request_acquisition().client_number(), parent_record_.client_number());
+}
+
 TEST_F(PresumedForkTest, InheritsOnlyTheFirstAccessOfAnOpenConnection) {
   const OwnershipRequest request = request_acquisition();
   EXPECT_NE(request.client_number(), parent_record_.client_number());

@@ -11,11 +11,14 @@ connection that had written before. The acknowledged data was then replaced.
 the lower numbers of its siblings. The numbers are a total order, so two connections cannot wait for each other, which [an earlier
 fix](resent-write.md) had feared.
 
+**The first write.** At first it still waited for 16 MiB more of each backlogged sibling, in case a proxy held them, and was exempt from the
+order. An independent tester of the fixes (a model) had it overtaken without any proxy. The gateway sees the same bytes in both cases, so
+it now starts in the order of arrival, and only its reply waits for the 16 MiB (`test_first_write_is_overtaken.py`).
+
 **Options.** Repeating the later write would apply it twice. Closing the overtaken connection would fail jobs that write the same
 offsets on purpose.
 
 **Cost.** While one connection of a client is backlogged with writes, the others' writes, and the requests behind them, wait for
-it. Writes that reach two paused connections within 10 ms have no order. A first write that waits for a proxy's 16 MiB is not
-waited for.
+it. Writes that reach two paused connections within 10 ms have no order. Behind a proxy, a write that is abandoned and not resent can now follow a new connection's first.
 
 **Tests.** `test_abandoned_write_follows_write_of_open_connection.py`.

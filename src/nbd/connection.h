@@ -44,7 +44,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   [[nodiscard]] bool may_pass_session_to(const Connection& later);
   // Returns whether `later` may not start yet.
   [[nodiscard]] bool must_precede(const Connection& later);
-  // Makes the first write of `successor` wait for the requests that its client has sent here. A TCP
+  // Makes the writes of `successor` wait for the requests that its client has sent here. A TCP
   // client may have abandoned them without any sign, because its FIN waits behind them or was lost.
   void mark_backlog(Connection& successor);
   // See StalledClientDetector.
@@ -89,10 +89,12 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool check_write_order(const Request& request);
   // Returns false, and pauses the connection, while the write pending_request_ may not start.
   bool check_predecessors();
-  bool check_first_write();
+  // Returns whether no earlier sibling has a marked backlog. Only replies wait for that, because
+  // its writes may as well be later ones.
+  bool check_proxy_backlogs();
   // Returns whether the writes that reached the siblings before pending_request_ have started.
   bool check_earlier_writes();
-  // Returns whether `other` is a sibling that may have unread writes, and waits for no first write.
+  // Returns whether `other` is a sibling that may have unread writes.
   [[nodiscard]] bool has_competing_backlog(const Connection& other) const;
   void record_arrivals();
   // Calls record_arrivals periodically while this connection is paused and has a sibling.
@@ -158,7 +160,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   std::uint64_t backlog_end_ = 0;        // A value of transferred_bytes_.
   std::shared_ptr<Backlog> backlog_;     // Null after Phase::kServing.
   bool may_write_ = false;
-  BacklogBarrier predecessor_barrier_;
+  bool has_passed_proxy_backlogs_ = false;
   Timer predecessor_timer_;
   bool is_write_ordered_ = false;  // pending_request_ has passed check_earlier_writes.
   Timer arrival_timer_{loop_};

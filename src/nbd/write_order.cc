@@ -22,6 +22,11 @@ constexpr Duration kPredecessorCheckInterval = 10ms;
 // Writes that reach two paused connections within this time may start in either order.
 constexpr Duration kArrivalInterval = 10ms;
 
+std::uint64_t take_arrival_number() {
+  static thread_local std::uint64_t last_number = 0;
+  return ++last_number;
+}
+
 Interval get_range(const Request& request) {
   return {request.offset.get(), request.offset.get() + request.length.get()};
 }
@@ -37,8 +42,7 @@ void Connection::mark_backlog(Connection& successor) {
   if (!successor.is_sibling(*this)) {
     return;
   }
-  successor.predecessor_barrier_.add_backlog(backlog_);
-  successor.predecessor_barrier_.add_range({0, kMaxVolumeSize});
+  backlog_->record_arrivals(take_arrival_number());
   if (may_write_) {
     backlog_end_ = transferred_bytes_ + kMaxProxyBacklogBytes;
     has_marked_backlog();
@@ -69,11 +73,7 @@ bool Connection::check_write_order(const Request& request) {
 }
 
 bool Connection::check_predecessors() {
-  if (!check_first_write()) {
-    count_probe("nbd.wait_for_backlog");
-    wait_for_predecessors(kPredecessorCheckInterval);
-    return false;
-  }
+  may_write_ = true;
   is_write_ordered_ = is_write_ordered_ || check_earlier_writes();
   if (!is_write_ordered_) {
     count_probe("nbd.wait_for_earlier_write");
@@ -92,29 +92,28 @@ void Connection::wait_for_predecessors(Duration delay) {
 
 void Connection::wake_waiting_siblings() {
   for (const auto& other : handler_.get_connections(volume_.id())) {
-    if (other->may_write_ && other->predecessor_timer_.is_running() && is_sibling(*other)) {
+    if (other->predecessor_timer_.is_running() && is_sibling(*other)) {
       other->wait_for_predecessors(0ns);
     }
   }
 }
 
-bool Connection::check_first_write() {
-  if (!may_write_ && predecessor_barrier_.check_passed()) {
+bool Connection::check_proxy_backlogs() {
+  if (!has_passed_proxy_backlogs_) {
     const auto& connections = handler_.get_connections(volume_.id());
-    may_write_ = std::ranges::none_of(
+    has_passed_proxy_backlogs_ = std::ranges::none_of(
         connections.begin(),
         std::ranges::find(connections, this, &std::unique_ptr<Connection>::get),
         [this](const auto& earlier) {
           return is_sibling(*earlier) && earlier->has_marked_backlog();
         });
   }
-  return may_write_;
+  return has_passed_proxy_backlogs_;
 }
 
-// One that has not started, or whose first write waits, may wait for this connection.
+// One that has not started may wait for this connection.
 bool Connection::has_competing_backlog(const Connection& other) const {
-  return is_sibling(other) && other.has_started_ && other.backlog_->may_have_requests() &&
-         (other.may_write_ || !other.predecessor_timer_.is_running());
+  return is_sibling(other) && other.has_started_ && other.backlog_->may_have_requests();
 }
 
 bool Connection::check_earlier_writes() {
@@ -140,13 +139,12 @@ bool Connection::check_earlier_writes() {
 
 // This connection has just read its new bytes, so those of its siblings are older.
 void Connection::record_arrivals() {
-  static thread_local std::uint64_t last_number = 0;
   for (const auto& other : handler_.get_connections(volume_.id())) {
     if (is_sibling(*other) && other->backlog_->may_have_requests()) {
-      other->backlog_->record_arrivals(++last_number);
+      other->backlog_->record_arrivals(take_arrival_number());
     }
   }
-  backlog_->record_arrivals(++last_number);
+  backlog_->record_arrivals(take_arrival_number());
 }
 
 void Connection::start_arrival_timer() {
@@ -174,8 +172,7 @@ void Connection::release_write_replies() {
     if (barrier_reply_count_ == 0) {
       barrier_reply_count_ = held_replies_.size();
       for (const auto& other : handler_.get_connections(volume_.id())) {
-        // One that has not started may wait for this connection.
-        if (is_sibling(*other) && other->has_started_ && other->backlog_->may_have_requests()) {
+        if (has_competing_backlog(*other)) {
           reply_barrier_.add_backlog(other->backlog_);
         }
       }
@@ -185,7 +182,7 @@ void Connection::release_write_replies() {
         }
       }
     }
-    if (reply_barrier_.check_passed()) {
+    if (reply_barrier_.check_passed() && check_proxy_backlogs()) {
       send_held_replies(barrier_reply_count_);
     } else {
       count_probe("nbd.write_reply_held");

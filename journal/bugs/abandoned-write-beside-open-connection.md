@@ -15,6 +15,8 @@ fix](resent-write.md) had feared.
 order. An independent tester of the fixes (a model) had it overtaken without any proxy. The gateway sees the same bytes in both cases, so
 it now starts in the order of arrival, and only its reply waits for the 16 MiB (`test_first_write_is_overtaken.py`).
 
+A write also waited for a sibling's large one whose payload had not been sent yet, which `test_gateway_memory.py` showed. It no longer does.
+
 **Options.** Repeating the later write would apply it twice. Closing the overtaken connection would fail jobs that write the same
 offsets on purpose.
 

@@ -12,6 +12,8 @@ namespace {
 
 // How long a client that does not read the replies of one connection delays its other connections.
 constexpr Duration kBlockedOutputTimeout = 10s;
+// Above the received bytes of a TLS record that is not complete.
+constexpr std::uint64_t kMaxUndecryptedBytes = 32 * kKiB;
 constexpr std::size_t kMaxOvertakenRangeCount = 1024;
 
 // The 1 stands for input that the stream took over from the negotiation.
@@ -67,6 +69,10 @@ std::optional<std::uint64_t> Backlog::find_arrival_number() const {
 std::uint64_t Backlog::find_end_before(std::uint64_t number) const {
   const auto later = std::ranges::lower_bound(arrivals_, number, {}, &Arrival::number);
   return later == arrivals_.begin() ? 0 : std::prev(later)->end;
+}
+
+bool Backlog::is_payload_beyond(std::uint64_t length, std::uint64_t end) const {
+  return get_read_position() + length > end + kMaxUndecryptedBytes;
 }
 
 void Backlog::mark_waiting_request() {

@@ -37,6 +37,8 @@ class Backlog {
   std::optional<std::uint64_t> find_arrival_number() const;
   // Returns the position after the bytes with a number below `number`.
   [[nodiscard]] std::uint64_t find_end_before(std::uint64_t number) const;
+  // Returns whether the `length` bytes that follow the last header certainly extend beyond `end`.
+  [[nodiscard]] bool is_payload_beyond(std::uint64_t length, std::uint64_t end) const;
   // Records that all requests have started but the one whose header was read last.
   void mark_waiting_request();
   [[nodiscard]] std::uint64_t get_parsed_position() const { return parsed_position_; }

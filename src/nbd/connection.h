@@ -96,6 +96,9 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool check_earlier_writes();
   // Returns whether `other` is a sibling that may have unread writes.
   [[nodiscard]] bool has_competing_backlog(const Connection& other) const;
+  // Returns whether the next request is a write that was incomplete, and so not abandoned, when the
+  // socket had the bytes up to `position`.
+  [[nodiscard]] bool was_sending_write(std::uint64_t position) const;
   void record_arrivals();
   // Calls record_arrivals periodically while this connection is paused and has a sibling.
   void start_arrival_timer();

@@ -116,6 +116,12 @@ bool Connection::has_competing_backlog(const Connection& other) const {
   return is_sibling(other) && other.has_started_ && other.backlog_->may_have_requests();
 }
 
+bool Connection::was_sending_write(std::uint64_t position) const {
+  return pending_request_ && pending_request_->command.get() == Command::kWrite &&
+         !split_request_ && discarded_byte_count_ == 0 &&
+         backlog_->is_payload_beyond(pending_request_->length.get(), position);
+}
+
 bool Connection::check_earlier_writes() {
   const auto& connections = handler_.get_connections(volume_.id());
   if (std::ranges::none_of(connections,
@@ -133,7 +139,7 @@ bool Connection::check_earlier_writes() {
       return true;
     }
     std::uint64_t end = other->backlog_->find_end_before(number);
-    return other->backlog_->check_position(end, ranges);
+    return other->was_sending_write(end) || other->backlog_->check_position(end, ranges);
   });
 }
 

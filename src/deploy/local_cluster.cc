@@ -103,7 +103,9 @@ Status LocalCluster::stop() const {
   std::vector<LocalNode> nodes_without_etcd = nodes_;
   std::erase_if(nodes_without_etcd, [](const LocalNode& node) { return node.role == "etcd"; });
   CATENA_RETURN_IF_ERROR(stop_nodes(nodes_without_etcd, kStopGracePeriod));
-  return stop_nodes(nodes_, 0s);
+  CATENA_RETURN_IF_ERROR(stop_nodes(nodes_, 0s));
+  remove_write_markers(nodes_);
+  return {};
 }
 
 Result<std::vector<std::string>> LocalCluster::add_servers(std::uint32_t count,

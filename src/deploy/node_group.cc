@@ -17,6 +17,7 @@
 #include "io/socket.h"
 #include "settings/data_directory.h"
 #include "settings/mount_check.h"
+#include "settings/write_marker.h"
 
 namespace catena {
 namespace {
@@ -204,6 +205,14 @@ Status wait_until_listening(std::span<const LocalNode> nodes, Duration timeout) 
                       format_duration(timeout), late_node->log_file.string());
   }
   return {};
+}
+
+void remove_write_markers(std::span<const LocalNode> nodes) {
+  for (const LocalNode& node : nodes) {
+    if (node.role == "gateway") {
+      WriteMarker::remove(get_client_file_path(node.get_data_directory()));
+    }
+  }
 }
 
 Status stop_nodes(std::span<const LocalNode> nodes, Duration grace_period) {

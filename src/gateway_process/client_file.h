@@ -12,8 +12,8 @@
 #include "gateway_process/background_loop.h"
 #include "gateway_process/client_log.h"
 #include "gateway_process/fork_finder.h"
-#include "gateway_process/write_marker.h"
 #include "io/file_descriptor.h"
+#include "settings/write_marker.h"
 
 namespace catena {
 

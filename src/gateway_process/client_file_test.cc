@@ -1,7 +1,6 @@
 #include "gateway_process/client_file.h"
 
 #include <gmock/gmock.h>
-#include <sys/mman.h>
 
 #include "base/block.h"
 
@@ -17,7 +16,7 @@ class ClientFileTest : public testing::Test {
   }
   ~ClientFileTest() override {
     close_file();
-    shm_unlink(WriteMarker::get_name(path_).c_str());
+    WriteMarker::remove(path_);
     std::error_code ignored;
     remove_all(path_.parent_path(), ignored);
   }

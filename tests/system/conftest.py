@@ -100,6 +100,7 @@ def register_cluster(request: pytest.FixtureRequest,
     yield add_cluster
     for cluster in clusters:
         cluster.run("dev", "stop", "--force", "--dir", cluster.directory, check=False)
+        cluster.run("dev", "down", "--dir", cluster.directory, check=False)  # Clears /dev/shm.
     crashes = [f"{path.name}: {line}"
                for cluster in clusters for path in cluster.directory.glob("logs/*.log")
                for line in path.read_text(errors="replace").splitlines()

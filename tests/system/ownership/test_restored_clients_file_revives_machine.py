@@ -1,4 +1,7 @@
 """An outdated machine cannot write after the file `clients` is restored from an earlier copy."""
+import os
+from pathlib import Path
+
 import pytest
 
 from disk_support import copy_file
@@ -26,3 +29,15 @@ def test_outdated_machine_cannot_write(cluster, file_state):
 
     has_written = outdated_machine.try_write("C", 2 * HELD_REQUEST_TIMEOUT)
     assert (has_written, read_first_character(cluster, "v")) == (False, "B")
+
+
+def test_marker_is_refused_if_another_user_owns_it_and_ends_with_the_cluster(cluster):
+    descriptors = Path(f"/proc/{cluster.get_node('gateway-1')['pid']}/fd")
+    [marker] = [path for path in map(Path.resolve, descriptors.iterdir())
+                if path.parent == Path("/dev/shm")]
+    cluster.stop("gateway-1")
+    os.chown(marker, 1, 1)
+    assert "belongs to user 1" in cluster.run_failing(
+        "gateway", "--config", cluster.get_node("gateway-1")["config_file"])
+    cluster.run("dev", "down", "--dir", cluster.directory)
+    assert not marker.exists()

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
 
 #include "base/error.h"
 #include "io/file_descriptor.h"
@@ -12,11 +11,12 @@ namespace catena {
 // the boot, and no restore of the file's disk sets it back.
 class WriteMarker {
  public:
+  // Fails if another user owns the marker.
   static Result<WriteMarker> open(const std::filesystem::path& path);
-  // Returns the name of the shared memory object for the file `path`.
-  static std::string get_name(const std::filesystem::path& path);
+  // For a file that no running client depends on.
+  static void remove(const std::filesystem::path& path);
 
-  // Both use the clock of get_boot_time. The time is 0 before the first change of this boot.
+  // Both use seconds since the boot. The time is 0 before the first change of this boot.
   [[nodiscard]] double read_time() const;
   Status write_time(double time);
 
@@ -25,5 +25,9 @@ class WriteMarker {
 
   FileDescriptor memory_;
 };
+
+inline std::filesystem::path get_client_file_path(const std::filesystem::path& data_directory) {
+  return data_directory / "clients";
+}
 
 }  // namespace catena

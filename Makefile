@@ -18,7 +18,7 @@ INSTALL_PACKAGES := @scripts/install-packages.sh
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
 	'/MemTotal/ { limit = int($$2 / 1048576) + 1; print cores < limit ? cores : limit }' /proc/meminfo)
 # Such a test runs a cluster of about ten processes, and most of the isolated ones only wait.
-HOST_TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
+HOST_TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
 ISOLATED_TEST_JOBS ?= $(JOBS)
 PREVIOUS_RELEASES := build/releases/0.2.1/catena build/releases/0.3.0/catena
 RELEASE_COMMIT_0.2.1 := c874eb1c979a484572fad4b48fc32ff532a2b5a2
@@ -54,7 +54,10 @@ stop:
 	build/catena dev down --dir run
 
 # Needs io_uring and, unless run as root, user namespaces, which the kernel denies inside a chroot.
+# The sizes, in GiB, are those of the builds and of the clusters that run at the same time.
 test:
+	@scripts/check-free-space.sh . 6 "$${TMPDIR:-/tmp}" $$((2 + $(HOST_TEST_JOBS))) \
+		"$${TMPDIR:-/dev/shm}" $$((4 + 5 * $(ISOLATED_TEST_JOBS) / 8))
 	+@$(MAKE_TOGETHER) lint unit-test host-test isolated-test
 
 # The quick subset of `test`. It lints the files that differ from origin/main.

@@ -5,7 +5,8 @@ import sys
 import pytest
 
 from harness import HEAL_TIMEOUT, wait_until
-from ownership_support import create_volume, get_arguments, get_socket_uri
+from ownership_support import (create_volume, get_arguments, get_socket_uri, start_reader,
+                               wait_for_connection_count)
 
 PROGRAM = """
 import os, struct, sys, nbd
@@ -35,3 +36,17 @@ def test_successor_writes(cluster, read_count, has_failed_write):
     wait_until(lambda: cluster.get_metric("gateway-1", "gateway_connections") == 1, HEAL_TIMEOUT)
 
     assert (successor.read_character(), successor.try_write("N")) == (first_character, True)
+
+
+@pytest.mark.open_bug
+def test_successor_on_another_gateway_writes(cluster):
+    """Open: the chain cannot know of a first write that the first gateway has not read."""
+    create_volume(cluster)
+    cluster.run_command("volume", "update", "v", "--iops-limit", 1, "--burst-seconds", 0)
+    subprocess.run([sys.executable, "-c", PROGRAM, get_socket_uri(cluster), "1500", "False"],
+                   check=True)
+    successor = start_reader(cluster, gateway="gateway-2")
+    cluster.run_command("volume", "update", "v", "--iops-limit", 0)
+    wait_for_connection_count(cluster, 0)
+
+    assert successor.try_write("N"), successor.output

@@ -33,7 +33,7 @@ Tick VolumeChecker::start_write(ClientNumber client, Interval sectors, bool is_z
 }
 
 std::uint64_t VolumeChecker::make_word(Tick write, std::uint64_t sector) const {
-  const std::uint32_t location = compute_crc32c(to_bytes(name_)) + sector;
+  const std::uint32_t location = compute_crc32c(to_bytes(content_name_)) + sector;
   return write == History::kZeroValue ? 0 : (std::uint64_t{location} << 32U) | write;
 }
 

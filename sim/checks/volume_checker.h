@@ -17,13 +17,14 @@ class VolumeChecker {
       : name_(std::move(name)), sector_count_(sector_count), history_(sector_count) {}
 
   // Returns the checker of a clone of the present content. No operation may be pending.
-  [[nodiscard]] VolumeChecker make_clone() const {
-    VolumeChecker clone(name_, sector_count_);
+  [[nodiscard]] VolumeChecker make_clone(std::string name) const {
+    VolumeChecker clone(std::move(name), sector_count_);
+    clone.content_name_ = content_name_;
     clone.history_ = history_;
     return clone;
   }
 
-  // Unlike the volume's name in the cluster, it is never reused, except by its clones.
+  // Unlike the volume's name in the cluster, it is never reused.
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::uint64_t get_sector_count() const { return sector_count_; }
 
@@ -69,6 +70,7 @@ class VolumeChecker {
   void check_value(Tick read, std::uint64_t sector, Tick value);
 
   std::string name_;
+  std::string content_name_ = name_;  // Identifies its sectors, or those of the source of a clone.
   std::uint64_t sector_count_;
   History history_;
   std::map<std::uint64_t, std::optional<Tick>> lost_blocks_;  // To the end of their overwrite.

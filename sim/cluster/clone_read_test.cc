@@ -42,12 +42,10 @@ TEST_F(CloneReadTest, RevertBetweenTheTwoQueriesMakesNoHole) {
   std::optional<IoResult> result;
   attachment_->query_allocation(0, kBlockSize, 0,
                                 [&](IoResult value) { result = std::move(value); });
-  wait_for_message([](const Message& message) {
-    return message.type == MessageType::kReadRequest &&
-           Buffer(message.body).take_value<ReadRequest>()->kind == ReadKind::kAllocation;
-  });
+  // The changes reach the gateway, but its second query does not reach the chain.
+  wait_for_message([](const Message& message) { return message.type == MessageType::kReadReply; });
   for (const NodeId server : list_members("clone")) {
-    cluster_->get_network().partition(kFirstGateway, server);
+    cluster_->get_network().block_link(kFirstGateway, server);
   }
   clones_->revert_volume("clone@start");
   clones_->wait_until_idle();

@@ -27,6 +27,41 @@ TEST_F(GapLimitTest, ReplicaCatchesUpBeforeItRejoins) {
   EXPECT_EQ(check_healing().new_copies_started(), 0);
 }
 
+// Asserts that a known issue still occurs: only a member gets a grant for its repair.
+TEST_F(RepairTest, KnownIssueFormerCopyIsNotRepairedUntilItRejoins) {
+  const std::vector<NodeId> chain = start_with_volume({.server_count = 3,
+                                                       .rack_count = 3,
+                                                       .server_bandwidth = kSlowBandwidth,
+                                                       .limits = {.max_gap_count = 1}});
+  const NodeId former = chain[2];
+  const auto is_first_block_lost = [&] {
+    std::optional<bool> is_lost;
+    cluster_->get_node(former).store->read(kVolume, kLiveView, {0, 1},
+                                           [&](const Result<ReadResult>& result) {
+                                             is_lost = !result.value().damaged_blocks.empty();
+                                           });
+    EXPECT_TRUE(world_.run_until([&] { return is_lost.has_value(); }, 10s));
+    return is_lost.value_or(false);
+  };
+  set_recovery_paused(true);
+  cluster_->stop_node(former, StopMode::kCrash);
+  complete_write(get_sectors(1));
+  rejoin_server(former);
+  install_extent(former, {0, 1, load_map(former).get_version(0) + 1, ExtentKind::kLost});
+  complete_write({get_sectors(2).begin, kVolumeBlocks * kSectorsPerBlock});
+  cluster_->stop_node(former, StopMode::kCrash);
+  complete_write(get_sectors(2));
+  cluster_->start_node(former);
+  world_.run_for(5s);
+  ASSERT_FALSE(is_member(former));
+
+  set_recovery_paused(false);
+  ASSERT_TRUE(world_.run_until([&] { return is_member(former); }, 60s));
+  EXPECT_TRUE(is_first_block_lost());
+  scrub_until_repaired(*cluster_, former);
+  EXPECT_FALSE(is_first_block_lost());
+}
+
 TEST_F(GapLimitTest, WritesSurviveTheLossOfTheFullMemberWithoutASpareServer) {
   cluster_->stop_node(chain_[0], StopMode::kPowerLoss);
   cluster_->erase_disk(chain_[0]);

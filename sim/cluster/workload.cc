@@ -42,8 +42,9 @@ void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gate
 std::string Workload::clone_volume(const GuestVolume& source, const std::string& snapshot,
                                    std::vector<NodeId> gateways, const OperationMix& mix) {
   const std::uint64_t number = volumes_.size() + 1;
-  GuestVolume& volume = volumes_.emplace_back(source.checker.make_clone());
-  volume.name = fmt::format("v{}", number);
+  GuestVolume& volume =
+      volumes_.emplace_back(source.checker.make_clone(fmt::format("v{}", number)));
+  volume.name = volume.checker.get_name();
   submit_creation(
       fmt::format("clone_volume {{ name: '{}' snapshot: '{}' new_name: '{}' request_id: {} }}",
                   source.name, snapshot, volume.name, number),

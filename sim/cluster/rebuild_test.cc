@@ -438,6 +438,41 @@ TEST_F(MissedSpecTest, VolumeThatOnlyMissedServersKnowAsDeletedIsDeletedOnTheirR
   check_healing();
 }
 
+// The parameter says whether the servers that remember the deletion return before the last rebuild.
+class OverruledDeletionTest : public MissedSpecTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(OverruledDeletionTest, VolumeThatHasServedSinceOutlastsAnotherLossOfTheStore) {
+  start_cluster({});
+  ASSERT_TRUE(execute_request("create_volume { name: 'v1' size_bytes: 4096 }"));
+  const NodeId survivor = get_chain().back();
+  world_.run_for(3s);
+  const MetadataBatch backup = save_store();
+  stop_nodes({survivor});
+  world_.run_for(3s);
+  ASSERT_TRUE(execute_request("delete_volume { name: 'v1' force: true }"));
+  world_.run_for(3s);
+  stop_servers();
+  restore_store(backup);
+  cluster_->start_node(survivor);
+  ASSERT_EQ(rebuild_store(true), "");
+  cluster_->add_servers(2, cluster_->get_options().capacity_blocks);
+  world_.run_for(3s);
+  ASSERT_TRUE(execute_request(
+      fmt::format("confirm_witness {{ name: 'v1' server: '{}' accept_loss: true }}", survivor)));
+  if (GetParam()) {
+    start_servers();
+  }
+  world_.run_for(10s);
+
+  cluster_->roll_back_metadata({});
+  start_servers();
+  world_.run_for(5s);
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_TRUE(has_volume("v1"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Return, OverruledDeletionTest, ::testing::Bool());
+
 class ExchangedNamesTest : public MissedSpecTest, public ::testing::WithParamInterface<bool> {};
 
 TEST_P(ExchangedNamesTest, AreRestoredWhicheverServersReturnFirst) {

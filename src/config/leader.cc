@@ -153,7 +153,7 @@ proto::RegistrationReply Leader::handle_registration(NodeId sender,
       send_activation_request(transport_, server);
       return reply;
     }
-    for (const VolumeId id : list_missed_deletions(catalog_, sender, registration)) {
+    for (const VolumeId id : judge_missed_deletions(catalog_, sender, registration)) {
       count_probe("config.missed_deletion_applied");
       components_.chains.delete_volume(id);
     }

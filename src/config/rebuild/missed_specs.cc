@@ -118,7 +118,8 @@ void copy_settings(const proto::Volume& volume, proto::AdoptedSpec& adopted) {
 void merge_spec(proto::VolumeRecord& record, const proto::Volume& activation) {
   Spec& spec = *record.mutable_volume()->mutable_spec();
   // The volume has served since the rebuild, so its deletion would lose those writes.
-  if (activation.spec().is_hidden() && !spec.is_hidden() && !record.is_rebuilt()) {
+  if (activation.spec().is_hidden() && !spec.is_hidden() &&
+      activation.epoch() < record.volume().epoch()) {
     return;
   }
   proto::AdoptedSpec& adopted = *record.mutable_adopted_spec();
@@ -156,13 +157,6 @@ void resolve_name_conflict(Catalog& catalog, proto::VolumeRecord& record) {
   catalog.change_volume(holder->second, VolumeWrite::kForMembers, [&](proto::VolumeRecord& other) {
     assign_unique_name(catalog, *other.mutable_volume()->mutable_spec());
   });
-}
-
-const proto::VolumeRecord* find_adopted_volume(const Catalog& catalog, VolumeId id) {
-  const proto::VolumeRecord* record = catalog.find_volume(id);
-  return record != nullptr && !record->volume().is_deleted() && record->has_adopted_spec()
-             ? record
-             : nullptr;
 }
 
 }  // namespace
@@ -213,8 +207,8 @@ proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume act
 void merge_missed_specs(Catalog& catalog, const proto::Registration& registration) {
   for (const proto::Volume& activation : registration.activations()) {
     const VolumeId id = activation.spec().id();
-    const proto::VolumeRecord* known = find_adopted_volume(catalog, id);
-    if (known == nullptr) {
+    const proto::VolumeRecord* known = catalog.find_volume(id);
+    if (known == nullptr || known->volume().is_deleted() || !known->has_adopted_spec()) {
       continue;
     }
     proto::VolumeRecord merged = *known;
@@ -229,14 +223,25 @@ void merge_missed_specs(Catalog& catalog, const proto::Registration& registratio
   }
 }
 
-std::vector<VolumeId> list_missed_deletions(const Catalog& catalog, NodeId server,
-                                            const proto::Registration& registration) {
+bool has_outlived_deletion(const proto::Volume& volume, std::uint64_t highest_term) {
+  return volume.epoch() / kEpochsPerTerm > highest_term;
+}
+
+std::vector<VolumeId> judge_missed_deletions(Catalog& catalog, NodeId server,
+                                             const proto::Registration& registration) {
   std::vector<VolumeId> ids;
   for (const VolumeId id : registration.deleted_volume_ids()) {
-    const proto::VolumeRecord* record = find_adopted_volume(catalog, id);
-    if (record != nullptr && record->is_rebuilt() &&
-        find_member(record->volume(), server) != nullptr && std::ranges::count(ids, id) == 0) {
+    const proto::VolumeRecord* known = catalog.find_volume(id);
+    if (known == nullptr || known->volume().is_deleted() || std::ranges::count(ids, id) != 0) {
+      continue;
+    }
+    if (find_member(known->volume(), server) != nullptr &&
+        !has_outlived_deletion(known->volume(), registration.highest_term())) {
       ids.push_back(id);
+    } else if (!known->volume().is_deletion_overruled()) {
+      catalog.change_volume(id, VolumeWrite::kForMembers, [](proto::VolumeRecord& record) {
+        record.mutable_volume()->set_is_deletion_overruled(true);
+      });
     }
   }
   return ids;

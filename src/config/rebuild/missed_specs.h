@@ -31,10 +31,14 @@ proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume act
 // the operator has changed it again after the rebuild.
 void merge_missed_specs(Catalog& catalog, const proto::Registration& registration);
 
+// Returns whether `volume` has changed its chain after a server with `highest_term` last heard a
+// leader. A deletion that the server remembers would then lose the writes since.
+bool has_outlived_deletion(const proto::Volume& volume, std::uint64_t highest_term);
+
 // Returns the volumes that the missed `server` knows to be deleted, and that cannot have served
-// since, because it is one of their members.
-std::vector<VolumeId> list_missed_deletions(const Catalog& catalog, NodeId server,
-                                            const proto::Registration& registration);
+// since, because it is one of their members. It records that the others are kept.
+std::vector<VolumeId> judge_missed_deletions(Catalog& catalog, NodeId server,
+                                             const proto::Registration& registration);
 
 // Returns the numbers of the fields of proto::VolumeSpec, once for each merge rule.
 std::vector<int> list_merged_fields();

@@ -95,8 +95,9 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
   for (const proto::Volume& activation : registration.activations()) {
     adopt_if_newer(activation, activations_[activation.spec().id()]);
   }
-  deleted_volumes_.insert(registration.deleted_volume_ids().begin(),
-                          registration.deleted_volume_ids().end());
+  for (const VolumeId id : registration.deleted_volume_ids()) {
+    deletion_terms_[id] = std::max(deletion_terms_[id], registration.highest_term());
+  }
   for (const proto::Revocation& revocation : registration.revocations()) {
     revoked_identities_.insert(revocation.identity());
     if (revocation.revision() > registration.forgotten_revocation_revision()) {
@@ -241,6 +242,18 @@ bool Rebuild::is_gone(const proto::Volume& volume, bool has_missing_servers) con
            return reported_servers_.contains(server) &&
                   !is_disk_lost(health_.get_server(server), member.disk_id());
          });
+}
+
+// A server with `term` remembers a deletion of `volume`. The leader of a current store has judged
+// that when the server returned.
+void Rebuild::judge_deletion(proto::Volume& volume, std::uint64_t term) {
+  const VolumeId id = volume.spec().id();
+  if (volume.is_deletion_overruled() || has_outlived_deletion(volume, term) ||
+      (is_store_current_ && catalog_.committed.find_volume(id) != nullptr)) {
+    volume.set_is_deletion_overruled(true);
+  } else {
+    deleted_volumes_.insert(id);
+  }
 }
 
 // Orders every server that holds or may hold a replica of `volume` to delete it.
@@ -405,6 +418,14 @@ void Rebuild::write_volumes() {
     }
     if (proto::VolumeRecord& record = records[id]; !record.volume().is_deleted()) {
       adopt_if_newer(apply_later_changes(record, activation), *record.mutable_volume());
+    }
+  }
+  for (const auto& [id, term] : deletion_terms_) {
+    if (const auto entry = records.find(id);
+        entry == records.end() || entry->second.volume().is_deleted()) {
+      deleted_volumes_.insert(id);
+    } else {
+      judge_deletion(*entry->second.mutable_volume(), term);
     }
   }
   const bool has_missing_servers = !list_missing_servers().empty();

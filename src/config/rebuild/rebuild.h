@@ -41,6 +41,7 @@ class Rebuild {
   void update_zone_servers();
   [[nodiscard]] std::vector<NodeId> list_missing_servers() const;
   [[nodiscard]] bool is_gone(const proto::Volume& volume, bool has_missing_servers) const;
+  void judge_deletion(proto::Volume& volume, std::uint64_t term);
   void mark_deleted(proto::Volume& volume);
   void assign_tenant(proto::VolumeSpec& spec);
   [[nodiscard]] bool has_lost_revocations() const;
@@ -73,8 +74,9 @@ class Rebuild {
   IntervalSet tracked_ids_;           // See volume_ids.h.
   std::map<VolumeId, proto::Volume> activations_;
   std::map<VolumeId, std::set<NodeId>> stored_volumes_;  // The servers that reported a replica.
-  std::set<VolumeId> deleted_volumes_;                   // According to a server.
-  TenantStates tenants_;                                 // The catalog's, until write_tenants.
+  std::map<VolumeId, std::uint64_t> deletion_terms_;  // The highest of a server that remembers it.
+  std::set<VolumeId> deleted_volumes_;                // Those that the rebuild takes for deleted.
+  TenantStates tenants_;                              // The catalog's, until write_tenants.
   std::uint64_t highest_term_;
   std::uint64_t highest_revision_;
   VolumeId highest_volume_id_ = 0;

@@ -16,6 +16,9 @@ beside a full member.
 | Close a gap only once the replica has committed the source's index | A retained replica commits nothing, and could never leave the gap limit |
 | Count it as divergent everywhere | A salvage could then not merge it, although it may hold most of the data. And it would report a loss that the operator has accepted |
 
+**The first version** kept one position, with the lowest epoch and the highest index of all sources. A simulator seed backfilled a replica from both sides of a harmless rollback, and it was
+emptied needlessly. It now keeps one for each epoch.
+
 **Cost.** About 15 bytes in each block reply. Without a full member, such a replica joins as it is, and the block reads as older data, as any lost one does then. A source of release 0.3.0 sends no position.
 
-**Test.** `RollbackTest.ReplicaThatWasBackfilledFromADiscardedStateIsCopiedAnew`.
+**Tests.** `RollbackTest.ReplicaThatWasBackfilledFromADiscardedStateIsCopiedAnew` and `SourcePositionTest`.

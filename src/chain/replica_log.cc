@@ -18,6 +18,7 @@ namespace {
 
 // This limit keeps the metadata within the store's 32 KiB.
 constexpr std::size_t kMaxIntervalCount = 64;
+constexpr int kMaxSourcePositionCount = 16;
 
 void join_closest_intervals(IntervalSet& set, std::size_t max_count) {
   const std::vector<Interval>& intervals = set.get_intervals();
@@ -269,32 +270,47 @@ LogPosition ReplicaLog::get_position() const {
           .commit_index = commit_index_};
 }
 
+// An index means nothing without its epoch, because a rollback may lie between two sources.
 void ReplicaLog::add_source_position(const proto::SourcePosition& position) {
   if (position.commit_index() <= commit_index_) {
     return;
   }
-  proto::SourcePosition& stored = *metadata_.mutable_source_position();
-  stored.set_epoch(stored.commit_index() > commit_index_
-                       ? std::min(stored.epoch(), position.epoch())
-                       : position.epoch());
-  stored.set_commit_index(std::max(stored.commit_index(), position.commit_index()));
+  auto& positions = *metadata_.mutable_source_positions();
+  const auto entry = std::ranges::find(positions, position.epoch(), &proto::SourcePosition::epoch);
+  if (entry != positions.end()) {
+    entry->set_commit_index(std::max(entry->commit_index(), position.commit_index()));
+    return;
+  }
+  *positions.Add() = position;
+  std::ranges::sort(positions.pointer_begin(), positions.pointer_end(), {},
+                    &proto::SourcePosition::epoch);
+  if (positions.size() > kMaxSourcePositionCount) {
+    // This can only cause a needless copy.
+    positions[0].set_commit_index(
+        std::max(positions[0].commit_index(), positions[1].commit_index()));
+    positions.DeleteSubrange(1, 1);
+  }
 }
 
 proto::SourcePosition ReplicaLog::make_source_position() const {
-  proto::SourcePosition position = metadata_.source_position();
-  if (position.commit_index() <= commit_index_) {
-    position.set_epoch(get_prepared_epoch());
-    position.set_commit_index(commit_index_);
+  const auto& positions = metadata_.source_positions();
+  if (!positions.empty() && positions.rbegin()->commit_index() > commit_index_) {
+    return *positions.rbegin();
   }
+  proto::SourcePosition position;
+  position.set_epoch(std::max(get_prepared_epoch(), get_previous_epoch()));
+  position.set_commit_index(commit_index_);
   return position;
 }
 
 bool ReplicaLog::has_discarded_source(const Rollbacks& rollbacks) const {
-  const proto::SourcePosition& source = metadata_.source_position();
-  return std::ranges::any_of(rollbacks, [&](const proto::Rollback& rollback) {
-    return std::max<Epoch>(get_prepared_epoch(), source.epoch()) < rollback.epoch() &&
-           source.commit_index() > rollback.last_index();
-  });
+  return std::ranges::any_of(
+      metadata_.source_positions(), [&](const proto::SourcePosition& source) {
+        return std::ranges::any_of(rollbacks, [&](const proto::Rollback& rollback) {
+          return std::max<Epoch>(get_prepared_epoch(), source.epoch()) < rollback.epoch() &&
+                 source.commit_index() > rollback.last_index();
+        });
+      });
 }
 
 void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision* decision) {
@@ -315,7 +331,7 @@ void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision
   }
   if (volume.epoch() > get_activation().epoch()) {
     metadata_.clear_freshness();
-    metadata_.clear_source_position();
+    metadata_.clear_source_positions();
   }
   *metadata_.mutable_activation() = std::move(volume);
   if (decision != nullptr) {

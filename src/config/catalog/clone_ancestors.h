@@ -2,16 +2,18 @@
 
 #include <vector>
 
-#include "config/catalog/catalog.h"
+#include "config/catalog/snapshot_index.h"
+#include "config/metadata/records.pb.h"
 
 namespace catena::config {
 
 // Returns the volumes from which a view of the clone `spec` inherits blocks, nearest first. It ends
-// before one that no longer exists.
-inline std::vector<VolumeId> list_ancestors(const Catalog& catalog, const proto::VolumeSpec& spec) {
+// before one that no longer exists. `Records` is the Catalog or a MetadataState.
+template <typename Records>
+std::vector<VolumeId> list_ancestors(const Records& records, const proto::VolumeSpec& spec) {
   std::vector<VolumeId> ancestors;
   for (const proto::VolumeSpec* clone = &spec; reads_parent(*clone);) {
-    const proto::VolumeRecord* parent = catalog.find_volume(clone->parent().volume_id());
+    const proto::VolumeRecord* parent = records.find_volume(clone->parent().volume_id());
     if (parent == nullptr || parent->volume().is_deleted()) {
       break;
     }

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "config/catalog/clone_ancestors.h"
 #include "config/catalog/missed_servers.h"
 #include "config/common/admin_operation.h"
 #include "wire/rollback.h"
@@ -27,6 +28,19 @@ LogIndex get_last_common_index(const proto::Volume& volume,
                                      volume.rollbacks());
   return rollback == nullptr ? log.last_index
                              : std::min<LogIndex>(log.last_index, rollback->last_index());
+}
+
+// Returns whether a parent is lost that the clone `spec` reads through its other ancestors.
+bool is_remote_ancestor_lost(const MetadataState& metadata, const proto::VolumeSpec& spec) {
+  const proto::VolumeSpec* child = &spec;
+  for (const VolumeId id : list_ancestors(metadata, spec)) {
+    const proto::VolumeSpec& ancestor = metadata.find_volume(id)->volume().spec();
+    if (!child->parent().is_independent() && is_parent_lost(metadata, ancestor)) {
+      return true;
+    }
+    child = &ancestor;
+  }
+  return false;
 }
 
 }  // namespace
@@ -123,6 +137,10 @@ std::vector<std::string> list_snapshot_losses(const MetadataState& metadata, Vol
   }
   if (is_parent_lost(metadata, record->volume().spec())) {
     losses.emplace_back("its parent snapshot is lost, so inherited blocks read as EIO");
+  } else if (is_remote_ancestor_lost(metadata, record->volume().spec())) {
+    losses.emplace_back(
+        "the snapshot of an ancestor is lost, so the blocks that it inherits from there read as "
+        "EIO");
   }
   return losses;
 }

@@ -14,4 +14,4 @@ A tester then got the position from a member that an exclusion had left behind. 
 
 **Cost.** Until the zone has format 4, the version is `written_bytes`, because a member of 0.3.0 does not report the index.
 
-**Tests.** `ContentVersionFollowsTrimsAndRevertsButNoFlattening`, and `test_cinder_clone_has_zeroed_data.py`.
+**Tests.** `ContentVersionFollowsTrimsAndRevertsButNoFlattening`, `test_export_takes_a_flattening_for_no_write` and `test_cinder_clone_has_zeroed_data.py`.

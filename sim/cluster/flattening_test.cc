@@ -121,6 +121,13 @@ TEST_F(FlatteningTest, FlatteningFitsTheBudgetOfAHostWithSeveralServers) {
   wait_until_released("clone");
 }
 
+TEST_F(FlatteningTest, FlatteningEndsWithAHostBudgetBelowThatOfAServer) {
+  start_with_clone({.server_count = 6, .rack_count = 3, .servers_per_host = 2});
+  ASSERT_EQ(execute_request("set_setting { key: 'recovery.host_bandwidth' value: '1M' }"), "");
+  start_flattening("clone");
+  wait_until_released("clone");
+}
+
 TEST_F(FlatteningTest, ContentVersionFollowsTrimsAndRevertsButNoFlattening) {
   start_with_clone();
   std::set<std::string> versions{get_content_version("clone")};

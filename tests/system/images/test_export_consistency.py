@@ -17,10 +17,10 @@ VOLUME_SIZE = 48 * MIB
 LAST_BLOCK = VOLUME_SIZE // BLOCK_SIZE - 1
 
 
-def start_export(cluster, path, *options):
-    """Returns the export's process once it has copied the first block of volume v."""
+def start_export(cluster, path, *options, volume="v"):
+    """Returns the export's process once it has copied the first block of `volume`."""
     process = subprocess.Popen(
-        [cluster.binary, "volume", "export", "v", path, "--gateway", "gateway-1", "--cluster",
+        [cluster.binary, "volume", "export", volume, path, "--gateway", "gateway-1", "--cluster",
          cluster.directory / "cluster.toml", *options], stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT, text=True)
     cluster.exit_stack.callback(process.kill)
@@ -132,6 +132,24 @@ def test_export_detects_writers_that_undo_their_writes(slow_volume_cluster, tmp_
     output = process.communicate(timeout=COMMAND_TIMEOUT)[0]
     assert process.returncode == 1 and not path.exists(), f"output={output!r}"
     assert "was written during the export" in output
+
+
+def test_export_takes_a_flattening_for_no_write(slow_volume_cluster, tmp_path):
+    cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
+    cluster.run_command("snapshot", "create", "v@s")
+    cluster.run_command("volume", "clone", "v@s", "clone", "--bandwidth-limit", "6M",
+                        "--burst-seconds", 1)
+    process = start_export(cluster, path, volume="clone")
+    with pause_qemu_img(process, "convert", "wchar", 0):
+        cluster.run_command("volume", "flatten", "clone")
+        require_condition(
+            wait_until(lambda: not cluster.run_json("volume", "show", "clone")["parent"], 60),
+            "the flattening has not ended")
+    cluster.run_command("volume", "update", "clone", "--bandwidth-limit", 0)
+
+    output = process.communicate(timeout=COMMAND_TIMEOUT)[0]
+    assert process.returncode == 0, f"output={output!r}"
+    assert path.read_bytes() == b"A" * VOLUME_SIZE
 
 
 @pytest.mark.parametrize("position", range(3))

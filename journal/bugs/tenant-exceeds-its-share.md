@@ -9,6 +9,9 @@
 | Eight concurrent snapshots passed a quota with room for one | The check reserved nothing until the chain had reported | A planned snapshot reserves its bytes until then |
 | A new leader admitted a volume beyond the quota while another's servers were down | The snapshots' bytes were only in the leader's memory | The volume's record has them as of the last snapshot command |
 
+An independent tester of the fix (a model) found three gaps in the share of volumes: a tenant's first request was exempt for any count, its snapshots did not count, and drained
+servers' slots counted as free. `test_tenant_exceeds_slot_share.py` covers them.
+
 **Options.** Charging 256 KiB of quota for a slot fits small servers only: one of 7 TB has a slot for each 107 MB. A fixed number for each tenant is too high for a small zone
 or too low for a large one. Refusing every creation while a volume is unreported would let one fault block a tenant.
 

@@ -17,12 +17,27 @@ std::unexpected<Error> make_share_error(const std::string& tenant) {
                     quote_text(tenant));
 }
 
+std::uint64_t count_snapshots(const ZoneView& zone, VolumeId id) {
+  const proto::SnapshotSummary& summary = zone.catalog.get_snapshots().get_summary(id);
+  return summary.snapshot_count() + summary.hidden_ids_size();
+}
+
+// Counts one copy of each volume and snapshot.
+std::uint64_t count_zone_slots(const ZoneView& zone, const std::string& tenant) {
+  std::uint64_t slot_count = zone.catalog.get_tenants().at(tenant).volume_count;
+  for (const auto& [name, usage] : select_tenants(zone.committed.get_tenant_usages(), tenant)) {
+    for (const auto& [volume_name, id] : usage.volume_names) {
+      slot_count += count_snapshots(zone, id);
+    }
+  }
+  return slot_count;
+}
+
 std::uint64_t count_tenant_slots(const ZoneView& zone, NodeId server, const std::string& tenant) {
   std::uint64_t slot_count = 0;
   for (const VolumeId id : zone.chains.get_inventory(server).volumes) {
     if (zone.get_volume(id).record.volume().spec().tenant() == tenant) {
-      const proto::SnapshotSummary& summary = zone.catalog.get_snapshots().get_summary(id);
-      slot_count += 1 + summary.snapshot_count() + summary.hidden_ids_size();
+      slot_count += 1 + count_snapshots(zone, id);
     }
   }
   return slot_count;
@@ -48,15 +63,23 @@ Status check_snapshot_share(const ZoneView& zone, const std::string& name,
 
 Status check_volume_share(const ZoneView& zone, std::uint64_t count, const std::string& tenant) {
   std::uint64_t free_count = 0;
+  std::size_t server_count = 0;
   const auto servers = zone.health.get_servers() | std::views::values;
   for (const ServerState& server : servers) {
-    free_count += subtract_saturating(server.heartbeat.space().max_replica_count(),
-                                      server.heartbeat.replica_count());
+    if (is_commandable(server) && server.record.mode() == proto::ServerRecord::ACTIVE) {
+      ++server_count;
+      free_count += subtract_saturating(server.heartbeat.space().max_replica_count(),
+                                        server.heartbeat.replica_count());
+    }
   }
-  const std::uint64_t volume_count = zone.catalog.get_tenants().at(tenant).volume_count;
+  const std::uint64_t slot_count = count_zone_slots(zone, tenant);
   const std::uint64_t added_count = std::max<std::uint64_t>(count, 1);
+  // Placement decides on a first volume, and reports a zone without enough servers.
+  if (slot_count + added_count == 1 || server_count < kCopyCount) {
+    return {};
+  }
   // The new replicas raise the tenant's number and lower the free one.
-  if (volume_count == 0 || kCopyCount * (volume_count + (2 * added_count)) <= free_count) {
+  if (kCopyCount * (slot_count + (2 * added_count)) <= free_count) {
     return {};
   }
   return std::ranges::any_of(servers, is_unknown)

@@ -66,7 +66,9 @@ bool LayerStack::has_map_space(MapDemand demand) const {
   const bool has_limited_trims =
       !layout_.snapshot_indexes.empty() || layout_.has_parent || damaged_block_count_ != 0;
   if (demand == MapDemand::kTrim) {
-    return !has_limited_trims || updater_.has_share_for_trims(base_map);
+    return !has_limited_trims || updater_.has_share_for_trims(base_map) ||
+           std::ranges::all_of(get_layer(kLiveView).maps,
+                               [](const auto& map) { return map->pages.size() <= 1; });
   }
   if (std::ranges::any_of(maps_, [this](const auto& map) {
         return updater_.is_blocked_by_unreadable_pages(*map);

@@ -174,6 +174,27 @@ TEST_F(LayerTest, TrimsOfOneReplicaLeaveAShareToOthersAndToRecovery) {
   EXPECT_GT(trim_new_clone(*this, 3), first_count / 2);
 }
 
+TEST_F(LayerTest, TombstonesThatOutliveTheirDataLeaveSpaceToRecovery) {
+  trim_new_clone(*this, 2);
+  for (VolumeId volume = 3; volume < 40; ++volume) {
+    store->set_metadata(volume, "");
+    store->commit_layout(volume, 0, {}, {.has_parent = true}, "table");
+    store->mark_complete(volume);
+    for (std::uint64_t block = 0; block < 640; block += 64) {
+      write({block, block + 64}, volume);
+    }
+    for (std::uint64_t block = 1000; block < 6000 && store->has_map_space(volume, MapDemand::kTrim);
+         block += 2) {
+      zero({block, block + 1}, volume);
+    }
+    zero({0, 640}, volume);
+    wait_until_idle();
+  }
+  EXPECT_TRUE(store->has_map_space(2, MapDemand::kCopiedTombstones));
+  create_snapshot();
+  EXPECT_TRUE(store->has_map_space(kVolume, MapDemand::kTrim));
+}
+
 // Version 0.3.0 admitted six times as many trims of one replica.
 TEST_F(LayerTest, RecoveryCopiesAsManyTombstonesAsAnEarlierVersionHasAdmitted) {
   const std::uint64_t count = trim_new_clone(*this, 2);

@@ -598,8 +598,12 @@ void MapUpdater::join_pages(BlockMap& map, Page right) {
 // as many as that leaves to the others.
 bool MapUpdater::has_share_for_trims(const BlockMap& map) {
   const std::uint64_t count = count_excess_pages(map);
-  return count == 0 || (excess_page_count_ + (2 * count) < get_max_excess_pages() / 2 &&
-                        has_overflow_space(kMaxUsedPercentForTrims));
+  // The pages that a replica's data entitles it to become excess ones when it frees that data.
+  if (count == 0) {
+    return excess_page_count_ < get_max_excess_pages() * 5 / 8;
+  }
+  return excess_page_count_ + (2 * count) < get_max_excess_pages() / 2 &&
+         has_overflow_space(kMaxUsedPercentForTrims);
 }
 
 // The source of a copy bounds its tombstones. Nothing bounds those of records, so for these one

@@ -83,7 +83,11 @@ def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster
     run_trims(cluster, "v", 512)
     require_condition(len(find_store_failures(cluster)) >= 2, "the stores have not failed")
 
-    cluster.restart_with_binary(CATENA_BINARY)
+    # A replica that has missed trims cannot catch up before the deletion, so health must wait.
+    cluster.stop("gateway-1", "gateway-2")
+    cluster.down()
+    cluster.binary = CATENA_BINARY
+    cluster.up()
 
     client = cluster.connect_client("bystander")
     assert client.read_data(0, BYSTANDER_BLOCKS) == expected_content

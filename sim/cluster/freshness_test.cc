@@ -448,6 +448,16 @@ TEST_F(MissedChainTest, OnlyMissedServerNeedsNoRebuildAfterItsDiskIsReplaced) {
   EXPECT_FALSE(get_record().has_data_loss());
 }
 
+TEST_F(MissedChainTest, DiskThatIsReplacedAfterItsReportStopsNothing) {
+  std::vector<NodeId> others = cluster_->list_nodes(Role::kStorage);
+  std::erase_if(others, [&](NodeId server) { return std::ranges::count(chain_, server) != 0; });
+  rebuild_without({others[0]});
+  restart_on_blank_disk(chain_[1]);
+  world_.run_for(5s);
+  complete_write(kFirstBlock);
+  expect_every_write();
+}
+
 TEST_F(MissedChainTest, RemovalOfTheLastMissingServerNeedsAnAcceptedLoss) {
   const std::vector<NodeId> later_chain = rebuild_without_later_chain();
   ASSERT_EQ(remove_server(later_chain[0], "force: true"), "");

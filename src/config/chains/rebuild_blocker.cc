@@ -16,8 +16,7 @@ struct RebuiltMembers {
   std::vector<NodeId> without_replica;  // They are reachable, and have their disks.
   NodeId holder = NodeId::kNone;
   bool has_unheard_member = false;
-  std::size_t blank_count = 0;          // Of those that have reported only from another disk.
-  std::size_t replaced_disk_count = 0;  // Of the others that have another disk.
+  std::size_t blank_count = 0;  // Of those that have reported only from another disk.
 };
 
 bool is_unheard(const ServerState& server) {
@@ -37,8 +36,8 @@ RebuiltMembers inspect_members(const ChainTable& chains, const VolumeState& volu
     if (is_unheard(server)) {
       members.has_unheard_member = true;
     } else if (has_other_disk(server, member.disk_id())) {
-      ++(server.record.is_blank_since_rebuild() ? members.blank_count
-                                                : members.replaced_disk_count);
+      // A disk that was replaced after its report has told what it knew.
+      members.blank_count += server.record.is_blank_since_rebuild() ? 1 : 0;
     } else if (!is_commandable(server)) {
       continue;
     } else if (replica == nullptr || replica->prepared_epoch == 0) {
@@ -102,12 +101,11 @@ bool may_have_moved(const ChainTable& chains, const VolumeState& volume) {
   if (has_later_chain(volume.record) || members.blank_count >= kMinMemberCount) {
     return true;
   }
-  if (members.without_replica.empty() && !members.has_unheard_member &&
-      members.blank_count + members.replaced_disk_count == 0) {
+  if (members.without_replica.empty() && !members.has_unheard_member && members.blank_count == 0) {
     return false;
   }
   bool has_unheard_server = false;
-  std::size_t unknown_count = members.replaced_disk_count;
+  std::size_t unknown_count = 0;
   for (const auto& [id, server] : chains.health.get_servers()) {
     has_unheard_server |= is_unheard(server);
     unknown_count += is_unheard(server) || server.record.is_blank_since_rebuild() ? 1 : 0;

@@ -112,12 +112,15 @@ bool is_parent_lost(const MetadataState& metadata, const proto::VolumeSpec& spec
       return entry.second.mode() != proto::ServerRecord::REMOVED && is_missed_server(entry.second);
     });
   }
-  // The snapshot may have been freed after a flattening that the clone has then lost.
+  // The snapshot may have been freed after a flattening that the clone has then lost. The list of a
+  // restored store may predate it, unless it has a later one.
   const proto::VolumeRecord* clone = metadata.find_volume(spec.id());
+  const auto& indexes = record->snapshots().indexes();
+  const auto next = std::ranges::lower_bound(indexes, parent.snapshot_index());
   const bool is_freed =
-      clone != nullptr && clone->volume().has_data_loss() && record->has_snapshots() &&
-      !record->is_rebuilt() &&
-      std::ranges::count(record->snapshots().indexes(), parent.snapshot_index()) == 0;
+      clone != nullptr && clone->volume().has_data_loss() &&
+      (next == indexes.end() ? record->has_snapshots() && metadata.get_cluster().rebuild_time() == 0
+                             : *next != parent.snapshot_index());
   return is_freed || record->volume().is_deleted() ||
          is_snapshot_lost(record->volume(), parent.snapshot_id(), parent.snapshot_index()) ||
          is_snapshot_lost(record->lost_snapshots().bounds(), parent.snapshot_id(),

@@ -82,6 +82,8 @@ void send_request(Cluster& cluster, admin::Request request, AdminCompletion comp
 
 // Adds the idempotency key and the expected_id, as the CLI does before its first attempt.
 admin::Request prepare_request(Cluster& cluster, admin::Request request) {
+  cluster.allows_possible_loss |=
+      request.has_skip_servers() || request.has_remove_server() || request.has_confirm_witness();
   if (request.idempotency_key().empty()) {
     request.set_idempotency_key(fmt::format("k{}", cluster.allocate_request_number()));
   }

@@ -268,6 +268,7 @@ void Cluster::erase_disk(NodeId id) {
   spdlog::info("fault: erase the disk of {}", id);
   DiskImage& image = get_node(id).image;
   image = DiskImage(image.get_size());
+  allows_possible_loss = true;
 }
 
 }  // namespace catena::sim

@@ -123,6 +123,8 @@ void release_possible_losses(Cluster& cluster) {
   for (const auto& [name, id] : cluster.get_metadata().get_volume_names()) {
     const proto::Volume& volume = cluster.get_metadata().find_volume(id)->volume();
     if (has_unaccepted_possible_loss(volume)) {
+      require(cluster.allows_possible_loss,
+              "volume={} reports a possible loss, but no member was given up", id);
       requests.push_back(
           fmt::format("confirm_witness {{ name: '{}' server: '{}' accept_loss: true }}", name,
                       NodeId{volume.members(0).server()}));

@@ -39,12 +39,12 @@ def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost):
     cluster.start(survivor)
     require_server_count(cluster, 5)
     wait_until(lambda: cluster.try_command("config", "rebuild"), 5)
-    # Without stamps, a lone witness that has restarted needs a confirmation.
-    advice = ["volume", "confirm", "v", survivor, "--accept-loss"]
-    wait_until(lambda: cluster.wait_for_health(1) or
-               " ".join(advice) in cluster.run_process("status").stdout and
-               cluster.try_command(*advice), HEAL_TIMEOUT)
+    if is_disk_lost:  # Without stamps, a lone witness that has restarted needs a confirmation.
+        advice = ["volume", "confirm", "v", survivor, "--accept-loss"]
+        wait_until(lambda: " ".join(advice) in cluster.run_process("status").stdout and
+                   cluster.try_command(*advice), HEAL_TIMEOUT)
     require_condition(cluster.wait_for_health(), "not healthy after the survivor has returned")
     final_character = read_first_character(cluster, "v")
     assert early_character in ("B", None) and final_character == "B", (
         f"{early_character=} {final_character=} data_loss={get_data_loss(cluster, 'v')!r}")
+    assert is_disk_lost or not get_data_loss(cluster, "v")

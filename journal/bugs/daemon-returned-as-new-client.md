@@ -14,7 +14,9 @@ connections, and beside an open one it inherits only the first access, so it nev
 search of /proc has moved to its own thread.
 
 A run of the tests without address randomization showed that the oldest daemon of that name can be the wrong one. The record now lists the
-others, which inherit its first access, and lasts until all have exited.
+others, and lasts until all have exited. The first of them to connect continues the client, and the rest inherit its first access. At first all
+only inherited, so the exited client's own writes outdated a restarted `qemu -daemonize`, as an independent tester (a model) showed
+(`test_restarted_daemon_is_outdated.py`).
 
 **Options.** Following presumed forks without a limit would pass the record of each killed `qemu -daemonize` from one machine to
 the next for ever, so a client that is a fork itself is followed only after an interruption. Equal addresses prove nothing without

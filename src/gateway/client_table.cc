@@ -178,9 +178,9 @@ ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
       sessions_, [&](const ClientSession& session) { return is_session_of(session, identity); });
   ClientSession* session = own != sessions_.end() ? &*own : find_parent_session(identity);
   // A presumed fork may be unrelated, so it takes over only a record that nothing else uses.
-  if (session != nullptr &&
-      (own != sessions_.end() || (session->connection_count == 0 &&
-                                  !context_.processes.is_running(session->record.identity())))) {
+  if (session != nullptr && (own != sessions_.end() || session->record.identity().is_presumed() ||
+                             (session->connection_count == 0 &&
+                              !context_.processes.is_running(session->record.identity())))) {
     resume_session(*session, identity);
   } else {
     session = &add_session(identity, session);
@@ -232,10 +232,17 @@ void ClientTable::resume_session(ClientSession& session, const ClientIdentity& i
   };
   const auto get_other_fields = [&record] {
     return std::tuple(record.volume().size_bytes(), record.volume().is_read_only(),
-                      record.identity().credential(), record.identity().process());
+                      record.identity().credential(), record.identity().process(),
+                      record.identity().is_presumed());
   };
   const auto required_fields = get_required_fields();
   const auto other_fields = get_other_fields();
+  if (record.identity().is_presumed() && !is_same_client(record.identity(), identity)) {
+    auto& forks = *record.mutable_identity()->mutable_presumed_forks();
+    std::ranges::replace(forks, identity.program(), record.identity().program());
+    pass_to_fork(session, identity);
+  }
+  record.mutable_identity()->clear_is_presumed();
   if (identity.process() != record.identity().process() &&
       !context_.processes.is_running(record.identity())) {
     pass_to_fork(session, identity);
@@ -332,6 +339,7 @@ void ClientTable::handle_exit(ClientSession& session) {
       !identity.presumed_forks().empty()) {
     identity.set_process(identity.presumed_forks(0));
     identity.set_program(identity.process());
+    identity.set_is_presumed(true);
     identity.mutable_presumed_forks()->DeleteSubrange(0, 1);
     detach_session(session, ClientRecord::RELEASED);
     watch_process(session);
@@ -367,6 +375,7 @@ void ClientTable::handle_forks(ClientSession& session, const std::vector<ClientI
   session.is_interrupted = false;
   if (fork != forks.end()) {
     pass_to_fork(session, *fork);
+    session.record.mutable_identity()->set_is_presumed(fork->layout_id().empty());
     for (auto other = fork + 1; fork->layout_id().empty() && other != forks.end(); ++other) {
       session.record.mutable_identity()->add_presumed_forks(other->program());
     }

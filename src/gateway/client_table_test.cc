@@ -153,7 +153,12 @@ TEST_F(PresumedForkTest, KeepsItsPastBesideAnOlderUnrelatedDaemon) {
   client_store_.forks = {make_identity("3 1 boot"), identity_};
   close_socket();
   run_for(1s);
-  EXPECT_EQ(request_acquisition().first_access_index(), parent_record_.first_access_index());
+  EXPECT_EQ(request_acquisition().client_number(), parent_record_.client_number());
+
+  identity_ = client_store_.forks.front();  // Only one of them continues the client.
+  const OwnershipRequest request = request_acquisition();
+  EXPECT_NE(request.client_number(), parent_record_.client_number());
+  EXPECT_EQ(request.first_access_index(), parent_record_.first_access_index());
 }
 
 TEST_F(PresumedForkTest, KeepsItsPastAfterAnOlderUnrelatedDaemonHasExited) {
@@ -281,7 +286,8 @@ TEST_F(ClientTableTest, HoldOfAnNvmeExportOutlastsTheResetsOfItsController) {
     }
     run_for(10s);
   }
-  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kNotOwner));
+  ASSERT_THAT(get_statuses(), ElementsAre(IoStatus::kNotOwner));
+  EXPECT_THAT(results_[0].cause, HasSubstr("is owned by"));
 }
 
 TEST_F(ClientTableTest, OwnerWithAnOpenSocketIsAliveAfterItsProcessHasExited) {

@@ -267,3 +267,11 @@ def test_bench_verifies_a_deep_queue_through_a_gateway_restart(cluster):
     assert bench.returncode == 0, report
     assert report["reconnects"] >= 1
     assert cluster.run_json("nvme", "list") == []
+
+
+def test_limited_volume_offers_fewer_queues_and_smaller_transfers(cluster):
+    cluster.run("volume", "update", "v", "--bandwidth-limit", "2M")
+    admin_queue = Controller(create_export(cluster, "host1")).admin_queue
+    assert admin_queue.run_command(raw_nvme.SET_FEATURES, 0x07, 3 << 16 | 3).result == 0
+    identity = admin_queue.run_command(raw_nvme.IDENTIFY, 1, reply_size=4096).data
+    assert 4096 << identity[77] == MIB // 8

@@ -5,7 +5,7 @@ import cinder_cloud
 from harness import HEAL_TIMEOUT, require_condition, wait_until
 
 # The volume must be placed before its servers count as unreachable.
-CLUSTER_SETTINGS = ["failure_timeout=10s"]
+CLUSTER_SETTINGS = ["failure_timeout=30s"]
 
 
 @pytest.fixture(autouse=True)

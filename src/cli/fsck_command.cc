@@ -41,6 +41,10 @@ Result<StoreReport> check_store_file(UringLoop& loop, const std::filesystem::pat
   return report;
 }
 
+bool is_intact(const StoreReport& report) {
+  return report.is_clean() && report.damaged_superblock_copies == 0;
+}
+
 nlohmann::ordered_json describe_store(const std::filesystem::path& path,
                                       const StoreReport& report) {
   nlohmann::ordered_json replicas = nlohmann::json::array();
@@ -58,7 +62,7 @@ nlohmann::ordered_json describe_store(const std::filesystem::path& path,
   return {{"path", path},
           {"server", format_node_id(report.identity.node)},
           {"cluster_id", fmt::format("{:016x}", report.identity.cluster_id)},
-          {"clean", report.is_clean()},
+          {"clean", is_intact(report)},
           {"capacity_blocks", report.capacity_blocks},
           {"used_blocks", report.used_blocks},
           {"leaked_blocks", report.leaked_blocks},
@@ -66,17 +70,27 @@ nlohmann::ordered_json describe_store(const std::filesystem::path& path,
           {"damaged_blocks", report.damaged_blocks},
           {"damaged_pages", report.damaged_pages},
           {"lost_ranges", report.lost_ranges},
+          {"damaged_superblock_copies", report.damaged_superblock_copies},
           {"replicas", replicas}};
+}
+
+nlohmann::ordered_json describe_failure(const std::filesystem::path& path, const Error& error) {
+  return {{"path", path}, {"clean", false}, {"error", error.message}};
 }
 
 std::string summarize_store(const StoreReport& report) {
   return fmt::format(
       "{}: {} replicas, {} blocks used ({} of {}), {} leaked, {} misallocated, {} damaged, {} "
-      "damaged map pages, {} lost ranges",
+      "damaged map pages, {} lost ranges{}",
       report.identity.node, report.replicas.size(), report.used_blocks,
       format_size(report.used_blocks * kBlockSize),
       format_size(report.capacity_blocks * kBlockSize), report.leaked_blocks,
-      report.misallocated_blocks, report.damaged_blocks, report.damaged_pages, report.lost_ranges);
+      report.misallocated_blocks, report.damaged_blocks, report.damaged_pages, report.lost_ranges,
+      report.damaged_superblock_copies == 0
+          ? ""
+          : fmt::format("; {} of the 2 copies of the superblock in block 0 are damaged, which the "
+                        "next start repairs",
+                        report.damaged_superblock_copies));
 }
 
 Status check_stores(const FsckOptions& options) {
@@ -84,20 +98,25 @@ Status check_stores(const FsckOptions& options) {
   nlohmann::ordered_json entries = nlohmann::json::array();
   Status status;
   for (const std::string& argument : options.paths) {
-    CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path, find_store(argument));
-    CATENA_ASSIGN_OR_RETURN(const StoreReport report, check_store_file(*loop, path));
+    const Result<std::filesystem::path> store_path = find_store(argument);
+    const std::filesystem::path path = store_path.value_or(argument);
+    const Result<StoreReport> report =
+        store_path ? check_store_file(*loop, path) : std::unexpected(store_path.error());
     if (options.is_json) {
-      entries.push_back(describe_store(path, report));
-    } else {
-      fmt::print("{}\n", summarize_store(report));
+      entries.push_back(report ? describe_store(path, *report)
+                               : describe_failure(path, report.error()));
+    } else if (report || options.paths.size() > 1) {
+      fmt::print("{}\n", report ? summarize_store(*report) : report.error().message);
     }
-    if (!report.is_clean() && status) {
+    if (status && !report) {
+      status = std::unexpected(report.error());
+    } else if (status && !is_intact(*report)) {
       status = make_error(ErrorCode::kCorruption, "store '{}' is not clean: {}", path.string(),
-                          summarize_store(report));
+                          summarize_store(*report));
     }
   }
   if (options.is_json) {
-    fmt::print("{}\n", entries.dump(2));
+    fmt::print("{}\n", entries.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   }
   return status;
 }

@@ -29,6 +29,12 @@ Result<json> read_fsck_output(const std::filesystem::path& path) {
   try {
     json entries;
     output >> entries;
+    for (const json& entry : entries) {
+      if (entry.contains("error")) {
+        return make_error(ErrorCode::kCorruption, "fsck failed: {}",
+                          entry["error"].get<std::string>());
+      }
+    }
     return entries;
   } catch (const json::exception& error) {
     return make_error(ErrorCode::kCorruption, "the output of fsck in '{}' is incomplete: {}",

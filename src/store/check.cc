@@ -26,8 +26,10 @@ std::uint64_t extend_digest(std::uint64_t digest, std::array<std::uint64_t, 3> v
 // Counts the references in the pages of all maps, and then reads the data of each replica's layers.
 class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
  public:
-  StoreChecker(std::unique_ptr<StoreState> state, Store::Completion<StoreReport> completion)
-      : state_(std::move(state)),
+  StoreChecker(Disk& disk, std::unique_ptr<StoreState> state,
+               Store::Completion<StoreReport> completion)
+      : disk_(disk),
+        state_(std::move(state)),
         completion_(std::move(completion)),
         map_(state_->maps.get_maps().begin()),
         replica_(state_->replicas.get_replicas().begin()),
@@ -215,9 +217,22 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
     report_.identity = state_->superblock.get_identity();
     report_.disk_id = state_->superblock.disk_id;
     report_.capacity_blocks = state_->superblock.geometry.capacity_blocks;
-    completion_(std::move(report_));
+    check_superblock();
   }
 
+  // Recovery has passed over a damaged copy, or has used the backup.
+  void check_superblock() {
+    const Buffer block = Buffer::allocate_aligned(kBlockSize);
+    disk_.read(0, block, [this, self = shared_from_this(), block](const Status& status) mutable {
+      if (!status) {
+        std::ranges::fill(block.get_bytes(), std::byte{0});
+      }
+      report_.damaged_superblock_copies = count_damaged_superblock_copies(block, disk_.get_size());
+      completion_(std::move(report_));
+    });
+  }
+
+  Disk& disk_;
   std::unique_ptr<StoreState> state_;
   Store::Completion<StoreReport> completion_;
   MapRegistry::const_iterator map_;
@@ -237,15 +252,16 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
 }  // namespace
 
 void check_store(EventLoop& loop, Disk& disk, Store::Completion<StoreReport> completion) {
-  recover_state(
-      loop, disk, std::nullopt, {.map_cache_pages = kCachePages},
-      [completion = std::move(completion)](Result<std::unique_ptr<StoreState>> state) mutable {
-        if (state) {
-          std::make_shared<StoreChecker>(std::move(*state), std::move(completion))->resume_check();
-        } else {
-          completion(std::unexpected(std::move(state.error())));
-        }
-      });
+  recover_state(loop, disk, std::nullopt, {.map_cache_pages = kCachePages},
+                [&disk, completion = std::move(completion)](
+                    Result<std::unique_ptr<StoreState>> state) mutable {
+                  if (state) {
+                    std::make_shared<StoreChecker>(disk, std::move(*state), std::move(completion))
+                        ->resume_check();
+                  } else {
+                    completion(std::unexpected(std::move(state.error())));
+                  }
+                });
 }
 
 }  // namespace catena

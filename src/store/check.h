@@ -33,6 +33,8 @@ struct StoreReport {
   std::uint64_t damaged_blocks = 0;
   std::uint64_t damaged_pages = 0;
   std::uint64_t lost_ranges = 0;
+  // Of the two in block 0. It does not affect is_clean, because the next start rewrites both.
+  std::uint64_t damaged_superblock_copies = 0;
   std::vector<ReplicaReport> replicas;  // In ascending order of volume, including volume 0.
 
   [[nodiscard]] bool is_clean() const {

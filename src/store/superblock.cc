@@ -73,6 +73,13 @@ bool has_superblock_magic(const Buffer& disk_prefix) {
   });
 }
 
+std::size_t count_damaged_superblock_copies(const Buffer& block, std::uint64_t disk_size) {
+  return std::ranges::count_if(kCopyOffsets, [&](std::size_t offset) {
+    const auto sector = *block.slice(offset, kSectorSize).take_value<SuperblockSector>();
+    return sector.magic != kMagic || !decode_sector(sector, disk_size);
+  });
+}
+
 Result<Superblock> decode_superblock(const Buffer& disk_prefix, std::uint64_t disk_size) {
   std::optional<Result<Superblock>> best;
   for (const std::size_t offset : kCopyOffsets) {

@@ -36,6 +36,8 @@ inline std::uint64_t get_superblock_backup_offset(std::uint64_t disk_size) {
 }
 // Returns whether a copy in block 0 begins like a superblock, of any version.
 bool has_superblock_magic(const Buffer& disk_prefix);
+// Returns how many of the two copies in `block` are unusable, for a disk of `disk_size` bytes.
+std::size_t count_damaged_superblock_copies(const Buffer& block, std::uint64_t disk_size);
 // Returns the newest intact copy. `disk_prefix` is the start of a disk of `disk_size` bytes, at
 // least one block. The errors are those of open_store.
 Result<Superblock> decode_superblock(const Buffer& disk_prefix, std::uint64_t disk_size);

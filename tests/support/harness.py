@@ -247,8 +247,8 @@ class Cluster(local_cluster.Cluster):
     def check_store(self, server):
         """Returns the fsck report of a stopped server, or None if fsck cannot open its store."""
         output = self.run_process("fsck", "--json", self.get_store_path(server)).stdout
-        reports = json.loads(output or "[]")
-        return reports[0] if reports else None
+        (report,) = json.loads(output)
+        return None if "error" in report else report
 
     def get_qemu_arguments(self, volume, gateway="gateway-1", *options):
         return self.run_json("volume", "qemu-args", volume, "--gateway", gateway, *options)

@@ -37,7 +37,7 @@ def write_byte(store_path, offset, value):
 
 def check_store(cluster, server):
     output = cluster.run("fsck", "--json", get_store_path(cluster, server), check=False).stdout
-    return json.loads(output)[0] if output else {}
+    return json.loads(output)[0]
 
 
 def write_settled_blocks(cluster, volume, block_count):

@@ -1,4 +1,5 @@
 """A store survives the loss of its first 4 KiB, which each start and checkpoint rewrites."""
+import json
 import os
 import time
 
@@ -33,6 +34,23 @@ def test_store_opens_after_loss_of_its_first_sector(cluster, damaged_size):
     report = cluster.check_store(server)
     assert report and len(report["replicas"]) == 1, (
         cluster.run_process("fsck", cluster.get_store_path(server)).stderr)
+    assert report["damaged_superblock_copies"] == damaged_size // (BLOCK_SIZE // 2)
+    assert not report["clean"]
+    result = cluster.run_process("fsck", cluster.get_store_path(server))
+    assert result.returncode != 0 and "superblock in block 0" in result.stderr
+
+
+def test_fsck_reports_every_store_beside_one_that_cannot_be_opened(cluster):
+    _, chain = fill_and_kill_chain(cluster)
+    paths = [cluster.get_store_path(server) for server in chain]
+    os.truncate(paths[1], BLOCK_SIZE)
+    result = cluster.run_process("fsck", "--json", *paths)
+    reports = json.loads(result.stdout)
+    assert result.returncode != 0
+    assert [report["path"] for report in reports] == list(map(str, paths))
+    assert [report["clean"] for report in reports] == [True, False, True]
+    assert "truncated" in reports[1]["error"]
+    assert len(cluster.run_process("fsck", *paths).stdout.splitlines()) == len(paths)
 
 
 @DAMAGED_SIZE

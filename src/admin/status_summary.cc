@@ -101,8 +101,9 @@ std::string describe_space(const ClusterStatus::Space& space) {
 
 std::string describe_deadline(const ClusterStatus& status) {
   const ClusterStatus::Recovery& recovery = status.recovery();
-  const std::uint64_t excluded_count =
-      recovery.volumes_without_source() + recovery.volumes_blocked_on_space();
+  const std::uint64_t excluded_count = recovery.volumes_without_source() +
+                                       recovery.volumes_awaiting_operator() +
+                                       recovery.volumes_blocked_on_space();
   const std::string excluded =
       format_count(excluded_count, "volume") + " that cannot be copied now";
   if (!recovery.has_heal_deadline()) {
@@ -147,6 +148,10 @@ std::string describe_recovery(const ClusterStatus& status) {
   if (recovery.volumes_without_source() > 0) {
     parts.push_back(fmt::format("waiting for any copy of {}",
                                 format_count(recovery.volumes_without_source(), "volume")));
+  }
+  if (recovery.volumes_awaiting_operator() > 0) {
+    parts.push_back(fmt::format("waiting for a server or the operator to resume {}",
+                                format_count(recovery.volumes_awaiting_operator(), "volume")));
   }
   if (recovery.volumes_blocked_on_space() > 0) {
     parts.push_back(fmt::format("waiting for {} of capacity for {}",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "recovery/change_window.h"
 #include "recovery/planner.h"
@@ -48,14 +49,31 @@ void HealDeadline::reset() {
   outdated_time_.reset();
 }
 
+bool HealDeadline::awaits_operator(VolumeId id) const {
+  return std::ranges::binary_search(operator_waits_, id);
+}
+
 void HealDeadline::count_postponed_work() {
+  const std::vector<VolumeId> previous_waits =
+      std::exchange(operator_waits_, operator_wait_source_());
+  // The heal of a resumed volume starts only now.
+  is_outdated_ |= !std::ranges::includes(operator_waits_, previous_waits);
   postponed_work_ = {};
-  for (const VolumeId id : maintenance_volumes_) {
+  const auto count_volume = [this](VolumeId id, std::size_t min_copy_count) {
     const Volume* volume = zone_.find_volume(id);
-    if (volume != nullptr && volume->is_unsettled && volume->copy_count >= kMinMemberCount &&
+    if (volume != nullptr && volume->is_unsettled && volume->copy_count >= min_copy_count &&
         !blocked_volumes_.contains(id)) {
       ++postponed_work_.volume_count;
       postponed_work_.byte_count += volume->uncopied_bytes;
+    }
+  };
+  for (const VolumeId id : operator_waits_) {
+    count_volume(id, 1);
+  }
+  postponed_work_.operator_wait_count = postponed_work_.volume_count;
+  for (const VolumeId id : maintenance_volumes_) {
+    if (!awaits_operator(id)) {
+      count_volume(id, kMinMemberCount);
     }
   }
 }
@@ -111,7 +129,7 @@ void HealDeadline::update() {
 }
 
 void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
-  if (volume.epoch == 0) {
+  if (volume.epoch == 0 || awaits_operator(volume.id)) {
     return;
   }
   const VolumePlan plan = plan_volume(zone_, volume);

@@ -15,9 +15,11 @@ namespace catena::recovery {
 // Volumes that need a copy for which no server has space, with the bytes of that copy.
 using BlockedVolumes = absl::btree_map<VolumeId, std::uint64_t>;
 
-// Volumes with two copies that wait for a server in maintenance. They have no deadline.
+// Volumes that wait for an operator's command, or with two copies for a server in maintenance. They
+// have no deadline.
 struct PostponedWork {
   std::size_t volume_count = 0;
+  std::size_t operator_wait_count = 0;  // A part of volume_count.
   std::uint64_t byte_count = 0;
 };
 
@@ -29,10 +31,14 @@ class HealDeadline {
                const BlockedVolumes& blocked_volumes)
       : zone_(zone), hold_down_(hold_down), copies_(copies), blocked_volumes_(blocked_volumes) {}
 
+  void set_operator_wait_source(OperatorWaitSource source) {
+    operator_wait_source_ = std::move(source);
+  }
   void update();
   void reset();
-  // Call periodically: a volume can regain its second copy after the estimate.
+  // Call periodically: after the estimate, a volume can regain its second copy, or be resumed.
   void count_postponed_work();
+  [[nodiscard]] bool awaits_operator(VolumeId id) const;
   [[nodiscard]] const PostponedWork& get_postponed_work() const { return postponed_work_; }
   [[nodiscard]] std::optional<TimePoint> get_deadline() const;
   // Returns the end of the last hold-down that the deadline includes.
@@ -68,6 +74,8 @@ class HealDeadline {
   TimePoint hold_down_end_;
   double transfer_seconds_ = 0;                // Of the estimate behind deadline_.
   std::vector<VolumeId> maintenance_volumes_;  // They await a server in maintenance.
+  OperatorWaitSource operator_wait_source_ = [] { return std::vector<VolumeId>(); };
+  std::vector<VolumeId> operator_waits_;  // Its last result.
   PostponedWork postponed_work_;
   std::optional<Estimate> estimate_;
   bool is_outdated_ = false;

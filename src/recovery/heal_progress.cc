@@ -16,10 +16,12 @@ constexpr Duration kSampleInterval = 10s;
 constexpr std::size_t kMaxGroupedVolumeCount = 2000;
 
 // Returns the volumes that wait for a replica on each server, or under kNoServer for a placement.
-std::map<ServerIndex, std::vector<VolumeId>> group_waiting_volumes(const Zone& zone) {
+std::map<ServerIndex, std::vector<VolumeId>> group_waiting_volumes(const Zone& zone,
+                                                                   const HealDeadline& deadline) {
+  const auto has_deadline = [&](VolumeId id) { return !deadline.awaits_operator(id); };
   std::map<ServerIndex, std::vector<VolumeId>> groups;
-  for (const VolumeId id :
-       zone.get_unsettled_volumes() | std::views::take(kMaxGroupedVolumeCount)) {
+  for (const VolumeId id : zone.get_unsettled_volumes() | std::views::filter(has_deadline) |
+                               std::views::take(kMaxGroupedVolumeCount)) {
     const Volume& volume = *zone.find_volume(id);
     const auto* replica = std::ranges::find_if(volume.replicas, [&](const Replica& candidate) {
       return zone.is_present(candidate) &&
@@ -73,7 +75,10 @@ std::optional<Advice> HealProgress::find_delay(const RecoveryStatus& status) con
       work.byte_count < work_per_second_->byte_count * seconds) {
     return std::nullopt;
   }
-  const auto groups = group_waiting_volumes(zone_);
+  const auto groups = group_waiting_volumes(zone_, deadline_);
+  if (groups.empty()) {
+    return std::nullopt;
+  }
   const auto& [server, ids] = *std::ranges::max_element(groups, {}, [](const auto& group) {
     return group.first == kNoServer ? 0 : group.second.size();
   });

@@ -95,6 +95,7 @@ class RecoveryScheduler::Implementation {
     RecoveryStatus status = zone.get_counts();
     changes.add_to_status(status);
     status.sourceless_volume_count = zone.get_volumes_without_copy().size();
+    status.operator_wait_count = deadline.get_postponed_work().operator_wait_count;
     status.heal_deadline = deadline.get_deadline();
     return status;
   }
@@ -369,6 +370,10 @@ void RecoveryScheduler::add_latency_sample(NodeId server, Duration latency) {
 
 void RecoveryScheduler::set_load_source(VolumeLoadSource source) {
   implementation_->load_relief.set_load_source(std::move(source));
+}
+
+void RecoveryScheduler::set_operator_wait_source(OperatorWaitSource source) {
+  implementation_->deadline.set_operator_wait_source(std::move(source));
 }
 
 void RecoveryScheduler::replace_inventory(

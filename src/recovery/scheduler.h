@@ -48,6 +48,7 @@ class RecoveryScheduler {
   // Takes Heartbeat.hop_latency_ns.
   void add_latency_sample(NodeId server, Duration latency);
   void set_load_source(VolumeLoadSource source);
+  void set_operator_wait_source(OperatorWaitSource source);  // It is called about once a second.
   // Replaces all statuses of `server`. Call it on each registration, before update_server.
   void replace_inventory(NodeId server,
                          const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& replicas);

@@ -56,6 +56,9 @@ struct VolumeLoad {
 };
 using VolumeLoadSource = std::function<VolumeLoad(VolumeId)>;
 
+// Returns the volumes whose chain cannot change without an operator's command, in ascending order.
+using OperatorWaitSource = std::function<std::vector<VolumeId>()>;
+
 // What a new leader continues from, so that elections postpone neither replacements nor the scrub.
 struct RecoveryProgress {
   std::vector<std::pair<NodeId, Duration>> outage_durations;
@@ -152,9 +155,11 @@ struct RecoveryStatus {
 
   std::uint64_t remaining_bytes = 0;  // Upper bound, including the copies that have not started.
   std::uint64_t sourceless_volume_count = 0;  // No full copy is reachable.
+  std::uint64_t operator_wait_count = 0;      // Other volumes that await an operator's command.
   std::uint64_t awaited_server_count = 0;     // Unreachable, and not being replaced yet.
-  // When every volume that is not blocked will be healthy. It is recomputed only when servers or
-  // settings change, so it can be missed. Empty if there is nothing to heal or recovery is paused.
+  // When every volume will be healthy that is neither blocked nor awaits the operator. It is
+  // recomputed only when servers or settings change or such a wait ends, so it can be missed. Empty
+  // if there is nothing to heal or recovery is paused.
   std::optional<TimePoint> heal_deadline;
 
   std::uint64_t copied_bytes = 0;        // Backfill payload.

@@ -133,7 +133,8 @@ std::optional<Blocker> find_rebuild_blocker(const ChainTable& chains, const Volu
                    members.holder == NodeId::kNone
                        ? ""
                        : fmt::format("catena volume confirm {} {}{}", record.spec().name(),
-                                     members.holder, option)};
+                                     members.holder, option),
+                   /*awaits_operator=*/true};
   };
   if (may_have_moved(chains, volume)) {
     if (const std::vector<NodeId> unheard = list_unheard_servers(chains); !unheard.empty()) {

@@ -45,6 +45,15 @@ RecoveryExecutor::RecoveryExecutor(ChainTable& chains)
     progress.correlation_age = from_seconds(cluster.correlation_age_seconds());
   }
   chains.scheduler.restore_progress(progress);
+  chains.scheduler.set_operator_wait_source([&chains] {
+    std::vector<VolumeId> ids;
+    for (const auto& [id, blocker] : chains.blockers) {
+      if (blocker.awaits_operator) {
+        ids.push_back(id);
+      }
+    }
+    return ids;
+  });
 }
 
 void RecoveryExecutor::save_progress() {

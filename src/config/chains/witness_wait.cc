@@ -153,6 +153,13 @@ Blocker describe_witness_wait(const ChainTable& chains, const VolumeState& volum
                       option)};
 }
 
+Blocker make_witness_blocker(const ChainTable& chains, const VolumeState& volume,
+                             const WitnessSurvey& survey, std::string reason) {
+  Blocker blocker = describe_witness_wait(chains, volume, survey, std::move(reason));
+  blocker.awaits_operator = !blocker.command.empty();
+  return blocker;
+}
+
 }  // namespace
 
 WitnessSurvey survey_witnesses(const ChainTable& chains, const VolumeState& volume,
@@ -210,8 +217,8 @@ Blocker describe_missing_witness(const ChainTable& chains, const VolumeState& vo
   }
   const WitnessSurvey survey =
       evaluate_witnesses(chains, volume, std::move(participants), NodeId::kNone);
-  return describe_witness_wait(chains, volume, survey,
-                               survey.is_proven ? "" : describe_incomplete_log(volume));
+  return make_witness_blocker(chains, volume, survey,
+                              survey.is_proven ? "" : describe_incomplete_log(volume));
 }
 
 std::optional<Blocker> predict_missing_witness(const ChainTable& chains,
@@ -233,7 +240,7 @@ std::optional<Blocker> predict_missing_witness(const ChainTable& chains,
       (survey.missing.empty() && !survey.is_stale)) {
     return std::nullopt;
   }
-  return describe_witness_wait(chains, volume, survey, {});
+  return make_witness_blocker(chains, volume, survey, {});
 }
 
 }  // namespace catena::config

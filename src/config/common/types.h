@@ -27,6 +27,7 @@ struct ServiceCounters {
 struct Blocker {
   std::string reason;
   std::string command;
+  bool awaits_operator = false;  // No retry succeeds until `command` is run or a server returns.
   bool is_predicted = false;  // No change has failed, so it lasts only as long as the prediction.
 };
 

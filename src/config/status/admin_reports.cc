@@ -161,6 +161,7 @@ void add_recovery(const ZoneView& zone, const RecoveryStatus& source,
   recovery.set_correlated_fault(source.is_correlated_fault);
   recovery.set_remaining_bytes(source.remaining_bytes);
   recovery.set_volumes_without_source(source.sourceless_volume_count);
+  recovery.set_volumes_awaiting_operator(source.operator_wait_count);
   recovery.set_awaited_servers(source.awaited_server_count);
   recovery.set_active_grants(source.running_grant_count);
   recovery.set_granted_bandwidth(source.granted_bytes_per_second);

@@ -57,6 +57,9 @@ std::string describe_copy_start(const ZoneView& zone, TimePoint replacement_time
     return {};
   }
   const RecoveryStatus status = zone.scheduler.get_status();
+  if (!status.heal_deadline && status.operator_wait_count != 0) {
+    return {};
+  }
   const std::uint64_t count = status.volume_counts_by_copies[1];
   const TimePoint second_copy_time = status.second_copy_time.value_or(now);
   const std::string delay = format_seconds(replacement_time - now);

@@ -1,12 +1,7 @@
-"""Every volume that has space and a reachable copy has three copies by the heal deadline.
+"""The heal deadline excludes, and counts, the volumes that wait for the operator.
 
 After a power loss with one server missing, its volumes wait without a timeout until the operator
-runs `server skip`. `status` nevertheless prints `Healed by: ... (in 10m25s)` and "new copies start
-in 9m55s". No copy starts. The deadline is missed, and `status` adds `recovery_slow`, which blames a
-healthy server and says that "a chain change is queued".
-
-Cause: HealDeadline (src/recovery/heal_deadline.cc) counts a volume whose chain cannot change
-without the operator like any degraded volume, instead of excluding it like a blocked one.
+runs `server skip`. They get a deadline only then.
 """
 import time
 
@@ -19,7 +14,6 @@ SERVERS = [f"storage-{number}" for number in range(1, 5)]
 DEADLINE_MARGIN_SECONDS = 3
 
 
-@pytest.mark.open_bug("not_skipped")
 @pytest.mark.parametrize("is_skipped", [True, False], ids=["control_skipped", "not_skipped"])
 def test_published_heal_deadline_is_met(start_cluster, is_skipped):
     cluster = start_cluster(server_count=4, settings=["recovery.replace_delay=8s"])
@@ -35,8 +29,13 @@ def test_published_heal_deadline_is_met(start_cluster, is_skipped):
         cluster.run_command("server", "skip", missing_server)
     time.sleep(2)
 
-    deadline = get_status(cluster)["recovery"].get("heal_deadline")
+    recovery = get_status(cluster)["recovery"]
+    deadline = recovery.get("heal_deadline")
     if not deadline:
+        if not is_skipped:
+            assert recovery["volumes_awaiting_operator"] == 1
+            report = cluster.run_process("status").stdout
+            assert "no deadline for 1 volume" in report and "new copies start" not in report, report
         return
     first_report = cluster.run_process("status").stdout
     require_condition(deadline - time.time() < 70, f"unexpected heal_deadline={deadline}")

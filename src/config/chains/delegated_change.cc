@@ -152,7 +152,7 @@ void handle_decision(ChainTable& chains, VolumeState& volume,
 
 void adopt_decision(ChainTable& chains, VolumeState& volume) {
   const ServerList outdated = list_outdated_members(volume, *volume.decision);
-  // With an outdated status a member counts as partial.
+  // With an outdated status the scheduler counts a member as partial.
   if (!outdated.empty() && volume.change && volume.change->is_delegated &&
       chains.get_time() < volume.resend_time) {
     return;

@@ -20,18 +20,24 @@ bool is_removed(const ChainTable& chains, std::uint32_t server) {
   return chains.get_server(NodeId{server}).record.mode() == proto::ServerRecord::REMOVED;
 }
 
+// Returns whether the status is that of the process that has prepared `epoch`, from before it did.
+bool is_status_outdated(const ReplicaState* replica, Epoch epoch) {
+  return replica != nullptr && replica->prepared_epoch < epoch && replica->sealed_epoch != 0 &&
+         replica->sealed_epoch <= epoch;
+}
+
 // The members are not told that one of them has become full: none of them acts on it, and the
 // messages would be a third of a catch-up's (journal/design/storm-latency.md).
 VolumeWrite update_member(const ChainTable& chains, const VolumeState& volume,
                           proto::Member& member) {
   const ServerState& server = chains.get_server(NodeId{member.server()});
+  const ReplicaState* replica = find_replica(volume, server.id);
+  const Epoch epoch = volume.record.volume().epoch();
   bool is_full = member.is_full();
   if (is_disk_lost(server, member.disk_id())) {
     is_full = false;
-  } else if (is_reachable(server)) {
-    const ReplicaState* replica = find_replica(volume, server.id);
-    is_full = replica != nullptr && replica->is_full &&
-              replica->prepared_epoch >= volume.record.volume().epoch();
+  } else if (is_reachable(server) && !is_status_outdated(replica, epoch)) {
+    is_full = replica != nullptr && replica->is_full && replica->prepared_epoch >= epoch;
   }
   const bool has_same_address = server.record.address() == member.address();
   if (is_full == member.is_full() && has_same_address) {

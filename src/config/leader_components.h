@@ -91,7 +91,10 @@ class LeaderComponents final : Catalog::Listener,
     transport_.send(gateway, Lane::kBulk, type, body);
   }
   void report_link_failure(NodeId reporter, NodeId peer) override {
-    health.handle_link_failure(reporter, peer);
+    health.handle_link_failure(reporter, peer, kDistantPast);
+  }
+  void report_stalled_link(NodeId reporter, NodeId peer, TimePoint start_time) override {
+    health.handle_link_failure(reporter, peer, start_time);
   }
   void report_working_link(NodeId reporter, NodeId peer) override {
     health.handle_working_link(reporter, peer);

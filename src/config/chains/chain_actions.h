@@ -22,6 +22,8 @@ class ChainActions {
 
   // Evidence for ServerHealth, whose state reflects it when the call returns.
   virtual void report_link_failure(NodeId reporter, NodeId peer) = 0;
+  // As report_link_failure, for a chain that has been stalled since `start_time`.
+  virtual void report_stalled_link(NodeId reporter, NodeId peer, TimePoint start_time) = 0;
   virtual void report_working_link(NodeId reporter, NodeId peer) = 0;
   virtual void evict_server(NodeId server, std::string reason) = 0;
 };

@@ -31,6 +31,8 @@ class ActionLog final : public ChainActions {
                                   type == MessageType::kLeaseRevocation ? "revocation" : "other"));
   }
   void report_link_failure(NodeId /*reporter*/, NodeId /*peer*/) override {}
+  void report_stalled_link(NodeId /*reporter*/, NodeId /*peer*/,
+                           TimePoint /*start_time*/) override {}
   void report_working_link(NodeId /*reporter*/, NodeId /*peer*/) override {}
   void evict_server(NodeId /*server*/, std::string /*reason*/) override {}
 

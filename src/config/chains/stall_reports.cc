@@ -18,6 +18,10 @@ constexpr Duration kEarlyStallAge = 400ms;
 constexpr double kEarlyReportsPerSecond = 5000;
 constexpr double kEarlyReportBurst = 2048;
 
+Duration get_stall_duration(const proto::StalledVolume& report) {
+  return Duration(std::min<std::uint64_t>(report.stalled_ns(), Duration(24h).count()));
+}
+
 }  // namespace
 
 StallReports::StallReports(ChainTable& chains)
@@ -69,8 +73,7 @@ void StallReports::handle_report(NodeId reporter, VolumeState& volume,
   if (!is_stalled(volume, now)) {
     stall = {};
   }
-  const Duration duration(std::min<std::uint64_t>(report.stalled_ns(), Duration(24h).count()));
-  stall.start_time = std::max(now - duration, volume.activation_time);
+  stall.start_time = std::max(now - get_stall_duration(report), volume.activation_time);
   stall.report_time = now;
   stall.waiting_request_count =
       std::max(stall.waiting_request_count, report.waiting_request_count());
@@ -127,7 +130,8 @@ void StallReports::report_links(NodeId reporter, const VolumeState& volume,
                                 const proto::StalledVolume& report) {
   for (const proto::Member& member : volume.record.volume().members()) {
     if (std::ranges::count(report.unreachable_servers(), member.server()) != 0) {
-      chains_.get_actions().report_link_failure(reporter, NodeId{member.server()});
+      chains_.get_actions().report_stalled_link(reporter, NodeId{member.server()},
+                                                chains_.get_time() - get_stall_duration(report));
     } else if (!volume.is_sealed) {
       chains_.get_actions().report_working_link(reporter, NodeId{member.server()});
     }

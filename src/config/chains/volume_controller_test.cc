@@ -110,6 +110,38 @@ TEST_F(VolumeControllerTest, StallAfterAnAdoptionSealsNothingUntilTheStatusesAre
   EXPECT_TRUE(volume_.is_sealed);
 }
 
+TEST_F(VolumeControllerTest, MemberWhoseStatusIsLateStaysFullUnlessItHasRestarted) {
+  evaluate_volume(chains_, volume_);
+  confirm_commit();
+  report_decision();
+  evaluate_volume(chains_, volume_);
+  confirm_commit();
+  volume_.replicas.at(1).sealed_epoch = 0;
+  volume_.replicas.at(1).active_epoch = 0;
+  evaluate_volume(chains_, volume_);
+  ASSERT_EQ(volume_.record.volume().epoch(), kNewEpoch);
+  EXPECT_TRUE(volume_.record.volume().members(0).is_full());
+  EXPECT_FALSE(volume_.record.volume().members(1).is_full());
+}
+
+TEST_F(VolumeControllerTest, TwoBriefStallsDoNotConfirmTheFailureOfALink) {
+  const auto report_silent_peer = [&](Duration stall_duration) {
+    send_heartbeat(get_member(1), {});
+    proto::StalledVolume stall;
+    stall.set_epoch(kOldEpoch);
+    stall.set_stalled_ns(stall_duration.count());
+    stall.add_unreachable_servers(std::to_underlying(get_member(1)));
+    stall_reports_.handle_report(get_member(0), volume_, stall);
+  };
+  report_silent_peer(1s);
+  world_.run_for(3s);
+  report_silent_peer(1s);
+  EXPECT_TRUE(leader_.health.list_unlinked_servers(get_member(0)).empty());
+  world_.run_for(3s);
+  report_silent_peer(4s);
+  EXPECT_EQ(leader_.health.list_unlinked_servers(get_member(0)), ServerList{get_member(1)});
+}
+
 TEST_F(VolumeControllerTest, EmptiestPartialMemberStaysWhenAllAreShortOfSpace) {
   fill_partial_member(1, 95);
   fill_partial_member(2, 90);

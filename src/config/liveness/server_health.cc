@@ -17,6 +17,7 @@ namespace {
 
 // Saturated links lose packets, so the timeout grows with the delay that most heartbeats have.
 constexpr int kHeartbeatDelayFactor = 4;
+constexpr std::size_t kRecentHeartbeatCount = 15;
 
 constexpr Duration kLinkFailureWindow = 10s;  // Affects the choice of servers for this long.
 
@@ -27,13 +28,21 @@ void record_heartbeat_delay(const ServerTable& table, ServerState& server, Durat
   const double decay = get_decay(table.get_time() - server.heartbeat_time, kNoiseWindow);
   peak = std::max(std::min(delay, std::clamp(2 * peak, timeout / 16, kMaxLoadDelay * timeout)),
                   from_seconds(to_seconds(peak) * decay));
+  if (delay > 0ns) {  // Otherwise no reply has arrived since the previous heartbeat.
+    std::vector<Duration>& delays = server.recent_heartbeat_delays;
+    if (delays.size() == kRecentHeartbeatCount) {
+      delays.erase(delays.begin());
+    }
+    delays.push_back(delay);
+    server.usual_heartbeat_delay = find_median(delays);
+  }
 }
 
-Duration get_median_heartbeat_delay(const ServerTable& table) {
+Duration get_median_delay(const ServerTable& table, Duration ServerState::* delay) {
   std::vector<Duration> delays;
   for (const auto& [id, server] : table.servers) {
     if (is_reachable(server)) {
-      delays.push_back(server.peak_heartbeat_delay);
+      delays.push_back(server.*delay);
     }
   }
   return find_median(std::move(delays));
@@ -81,7 +90,8 @@ void ServerHealth::discard_registration(NodeId id) {
 void ServerHealth::check_servers(Duration delay, Duration backlog_delay) {
   // Heartbeats may be waiting to be read for as long as the leader itself is late (I9).
   recent_delay_ = std::max({delay, backlog_delay, recent_delay_ * 15 / 16});
-  table_.heartbeat_delay = get_median_heartbeat_delay(table_);
+  table_.heartbeat_delay = get_median_delay(table_, &ServerState::peak_heartbeat_delay);
+  table_.usual_heartbeat_delay = get_median_delay(table_, &ServerState::usual_heartbeat_delay);
   table_.failure_timeout = table_.options.failure_timeout + (2 * recent_delay_) +
                            (kHeartbeatDelayFactor * table_.heartbeat_delay);
   const TimePoint now = table_.get_time();
@@ -192,7 +202,7 @@ void ServerHealth::handle_working_link(NodeId reporter, NodeId peer) {
   table_.get_server(peer).link_failures[reporter] = link;
 }
 
-void ServerHealth::handle_link_failure(NodeId reporter, NodeId peer) {
+void ServerHealth::handle_link_failure(NodeId reporter, NodeId peer, TimePoint stall_start_time) {
   ServerState& first = table_.get_server(reporter);
   ServerState& second = table_.get_server(peer);
   if (reporter == peer || !is_commandable(first) || !is_commandable(second)) {
@@ -201,7 +211,12 @@ void ServerHealth::handle_link_failure(NodeId reporter, NodeId peer) {
   const TimePoint now = table_.get_time();
   const Duration timeout = table_.failure_timeout;
   LinkFailure& link = first.link_failures[peer];
-  if (now - link.last_report_time > 4 * timeout) {
+  // No chain has left the link before a confirmation. So if the reported stalls have ended and this
+  // one began later, the link has worked in between, although no report has said so.
+  const bool is_new_stall =
+      link.confirmation_time < link.first_report_time &&
+      stall_start_time > link.last_report_time + table_.options.failure_timeout;
+  if (is_new_stall || now - link.last_report_time > 4 * timeout) {
     link.first_report_time = now;
     link.is_reported_by_both = false;
   } else if (link.last_reporter != reporter) {

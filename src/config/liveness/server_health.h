@@ -39,7 +39,8 @@ class ServerHealth {
     slow_server_detector_.handle_report(observer, std::move(report));
   }
   // Takes effect once it has been repeated for the failure timeout and twice the noise delay.
-  void handle_link_failure(NodeId reporter, NodeId peer);
+  // `stall_start_time` is that of the chain that waits for the link, or kDistantPast.
+  void handle_link_failure(NodeId reporter, NodeId peer, TimePoint stall_start_time);
   void handle_working_link(NodeId reporter, NodeId peer);
   // Penalizes a server that is reachable but keeps a chain from working.
   void evict_server(NodeId id, std::string reason);

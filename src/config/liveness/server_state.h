@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/arithmetic.h"
 #include "config/common/types.h"
@@ -52,6 +53,8 @@ struct ServerState {
   TimePoint heartbeat_time = kDistantPast;
   TimePoint failure_time = kDistantPast;
   Duration peak_heartbeat_delay{0};  // To the leader and back. It decays.
+  std::vector<Duration> recent_heartbeat_delays;
+  Duration usual_heartbeat_delay{0};  // Their median.
   std::map<NodeId, LinkFailure> link_failures;
 
   // See outage_detector.h.

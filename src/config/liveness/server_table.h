@@ -59,8 +59,10 @@ struct ServerTable {
   [[nodiscard]] ServerState& get_server(NodeId id) { return *index.at(id); }
   [[nodiscard]] const ServerState& get_server(NodeId id) const { return *index.at(id); }
 
+  // The peak shows rare pauses, but may dip to the zone's although every heartbeat is late.
   [[nodiscard]] bool has_late_heartbeats(const ServerState& server) const {
-    return server.peak_heartbeat_delay > kUnusualLagFactor * heartbeat_delay;
+    return server.peak_heartbeat_delay > kUnusualLagFactor * heartbeat_delay ||
+           server.usual_heartbeat_delay > kUnusualLagFactor * usual_heartbeat_delay;
   }
 
   // Makes `server` send this leader a heartbeat at once.
@@ -77,7 +79,8 @@ struct ServerTable {
   Duration noise{};      // The decaying peak of the lag that too many domains have for a verdict.
   // By how much the guests' usual latency would raise the tolerance beyond its maximum.
   Duration overload_delay{};
-  Duration heartbeat_delay{};  // The median of the servers' peaks.
+  Duration heartbeat_delay{};        // The median of the servers' peaks.
+  Duration usual_heartbeat_delay{};  // The median of the servers' usual ones.
   absl::btree_set<NodeId> suspected_servers;
   bool is_policy_outdated = false;  // The gateways lack a change of those, or of the tolerance.
   std::map<NodeId, ServerState> servers;

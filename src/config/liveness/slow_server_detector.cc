@@ -253,16 +253,18 @@ SlowServerDetector::EvidenceMap SlowServerDetector::collect_evidence(
     const Duration excess_tolerance =
         std::max(to_bounded_duration(observation.report.tolerance_ns()) - table_.tolerance, 0ns);
     for (const proto::PeerLag& peer : observation.report.peers()) {
-      // A report from before a server's return is about its outage.
+      Duration lag = to_bounded_duration(peer.lag_ns()) - own_lag - excess_tolerance;
+      // The part of a lag from before a server's return is about its outage.
       if (const auto subject = table_.index.find(NodeId{peer.server()});
-          subject != table_.index.end() && is_reachable(*subject->second) &&
-          observation.time < subject->second->liveness_time) {
-        continue;
+          subject != table_.index.end() && is_reachable(*subject->second)) {
+        if (observation.time < subject->second->liveness_time) {
+          continue;
+        }
+        lag = std::min(lag, observation.time - subject->second->liveness_time);
       }
       Evidence& entry = evidence[NodeId{peer.server()}];
       entry.is_closed |= peer.is_closed();
-      entry.add_report({observer, get_domain(observer),
-                        to_bounded_duration(peer.lag_ns()) - own_lag - excess_tolerance});
+      entry.add_report({observer, get_domain(observer), lag});
     }
   }
   return evidence;

@@ -75,6 +75,29 @@ TEST_F(FirstVerdictTest, LagThatIsCloseToTheUsualLatencyMustLast) {
   EXPECT_TRUE(is_suspected(busy_server_));
 }
 
+TEST_F(FirstVerdictTest, HostWhoseHeartbeatsAreAllLateIsStarvedWithoutAHighPeak) {
+  usual_latency_ = 600ms;
+  table_.heartbeat_delay = 40ms;
+  table_.usual_heartbeat_delay = 5ms;
+  run_zone(10s, 0ms, kMedianWork);
+  busy_server_.peak_heartbeat_delay = 100ms;
+  busy_server_.usual_heartbeat_delay = 50ms;
+  run_zone(10s, 700ms, kMedianWork);
+  EXPECT_FALSE(is_suspected(busy_server_));
+  busy_server_.usual_heartbeat_delay = 5ms;
+  run_zone(kInterval, 700ms, kMedianWork);
+  EXPECT_TRUE(is_suspected(busy_server_));
+}
+
+TEST_F(FirstVerdictTest, LagFromBeforeAReturnIsNoEvidence) {
+  run_zone(10s, 0ms, kMedianWork);
+  change_state(table_, busy_server_, HealthEvent::kSilence);
+  run_zone(2 * kInterval, 900ms, kMedianWork);
+  EXPECT_FALSE(is_suspected(busy_server_));
+  run_zone(100ms, 900ms, kMedianWork);
+  EXPECT_TRUE(is_suspected(busy_server_));
+}
+
 TEST_F(FirstVerdictTest, LagThatIsCloseToThatOfOtherServersMustLast) {
   other_lag_ = 30ms;
   run_zone(10s, 0ms, kMedianWork);

@@ -125,8 +125,11 @@ TEST_F(VolumeControllerTest, MemberWhoseStatusIsLateStaysFullUnlessItHasRestarte
 }
 
 TEST_F(VolumeControllerTest, TwoBriefStallsDoNotConfirmTheFailureOfALink) {
+  // A heartbeat would count only with a connection, which the fixture lacks.
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+  auto& peer = const_cast<ServerState&>(leader_.health.get_server(get_member(1)));
   const auto report_silent_peer = [&](Duration stall_duration) {
-    send_heartbeat(get_member(1), {});
+    peer.heartbeat_time = chains_.get_time();
     proto::StalledVolume stall;
     stall.set_epoch(kOldEpoch);
     stall.set_stalled_ns(stall_duration.count());

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `OverwritesAboveASnapshotCountAsGrowth`. The tester's case on real processes passed twice, but needs an idle machine.
+**Tests.** `OverwritesAboveASnapshotCountAsGrowth` and `MoveStartsInTimeWhileOverwritesAboveASnapshotFillAServer`. The tester's case on real processes passed twice, but needs an idle machine.

@@ -31,11 +31,12 @@ proto::ReplicaStatus make_status(VolumeId id, std::uint64_t used_bytes) {
   return status;
 }
 
-// Adds a volume of 100 MiB on the first `member_count` servers to a Zone or a RecoveryScheduler.
-void add_volume(auto& zone, std::uint32_t member_count, const proto::ReplicaStatus& status) {
+// Adds a volume on the first `member_count` servers to a Zone or a RecoveryScheduler.
+void add_volume(auto& zone, std::uint32_t member_count, const proto::ReplicaStatus& status,
+                std::uint64_t size_bytes = 100 * kMiB) {
   proto::Volume record;
   record.mutable_spec()->set_id(status.volume_id());
-  record.mutable_spec()->set_size_bytes(100 * kMiB);
+  record.mutable_spec()->set_size_bytes(size_bytes);
   record.set_epoch(1);
   for (std::uint32_t number = 0; number < member_count; ++number) {
     record.add_members()->set_server(std::to_underlying(get_node(number)));
@@ -75,6 +76,31 @@ TEST(SnapshotResourcesTest, OverwritesAboveASnapshotCountAsGrowth) {
 
   const Volume& volume = *zone.find_volume(1);
   EXPECT_EQ(volume.get_growth_bytes(volume.replicas.front(), zone.now), 50 * kMiB);
+}
+
+// The copy takes over 40 s, so it must start long before the server is 95% full.
+TEST(SnapshotResourcesTest, MoveStartsInTimeWhileOverwritesAboveASnapshotFillAServer) {
+  constexpr std::uint64_t kSizeBytes = 400 * kMiB;
+  constexpr std::uint64_t kOtherBytes = 300 * kMiB;
+  TimePoint now{1h};
+  RecoveryScheduler scheduler(
+      {.server_bandwidth = 10 * kMiB, .scrub_interval = 0s, .is_rebalance_enabled = false}, 1, now);
+  for (std::uint32_t number = 0; number < 4; ++number) {
+    scheduler.update_server(make_server(number), now);
+  }
+  proto::ReplicaStatus status = make_status(1, kSizeBytes);
+  status.mutable_snapshots()->set_snapshot_bytes(kSizeBytes);
+  add_volume(scheduler, 3, status, kSizeBytes);
+
+  bool has_started = false;
+  while (!has_started && kOtherBytes + status.used_bytes() < kGiB * 80 / 100) {
+    status.set_used_bytes(status.used_bytes() + (4 * kMiB));
+    scheduler.update_server(make_server(0, 0, kOtherBytes + status.used_bytes()), now += 1s);
+    scheduler.update_replica(get_node(0), status);
+    has_started = !scheduler.schedule(now).chain_requests.empty();
+  }
+
+  EXPECT_TRUE(has_started);
 }
 
 TEST(SnapshotResourcesTest, SmallPeriodicScrubsPreemptNoLargeOne) {

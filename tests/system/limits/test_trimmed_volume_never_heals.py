@@ -9,7 +9,7 @@ import pytest
 from harness import BLOCK_SIZE, IO_TIMEOUT, make_block, require_condition
 
 BATCH_SIZE = 128
-CONTROL_TRIM_COUNT = 10_000  # The share of a volume on a server of 8 MiB is about 18,000.
+CONTROL_TRIM_COUNT = 16_000  # The share of a volume on a server of 8 MiB is about 18,000.
 MAX_TRIM_COUNT = 200_000
 RECOVERY_TIMEOUT = 45
 MARKED_BLOCK = b"MARK" * (BLOCK_SIZE // 4)

@@ -7,8 +7,8 @@ import pytest
 from harness import BLOCK_SIZE, make_block, require_condition
 from limit_support import trim_alternate_blocks
 
-# The share of a volume in a store of 64 MiB is about 82,000.
-CLONE_TRIM_COUNTS = [pytest.param(50_000, id="control"), pytest.param(600_000, id="exhausted")]
+# A store of 64 MiB has pages for about 495,000, of which one volume gets a sixth.
+CLONE_TRIM_COUNTS = [pytest.param(300_000, id="control"), pytest.param(600_000, id="exhausted")]
 VICTIM_TRIM_COUNT = 1000
 
 

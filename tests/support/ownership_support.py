@@ -9,7 +9,8 @@ import subprocess
 import nbd
 
 from cluster import wait_until
-from harness import CATENA_BINARY, IO_TIMEOUT, parse_qemu_arguments, require_condition
+from harness import (CATENA_BINARY, CURRENT_FORMAT, IO_TIMEOUT, parse_qemu_arguments,
+                     require_condition)
 from packet_filter import list_hosts, start_partition
 
 DEVICE_PATH = "/machine/peripheral-anon/device[0]/virtio-backend"
@@ -173,7 +174,8 @@ def upgrade_nodes(cluster):
 
 
 def wait_for_format_3(cluster):
-    wait_until(lambda: cluster.get_status()["config"]["format"] >= 3, "the zone has format 3")
+    wait_until(lambda: cluster.get_status()["config"]["format"] == CURRENT_FORMAT,
+               "the zone has the current format")
 
 
 def wait_for_connection_count(cluster, count, gateway="gateway-1"):

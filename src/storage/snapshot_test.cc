@@ -343,7 +343,7 @@ TEST_F(BackfillPastDeletionTest, MergeOfPartialReplicasBringsBackNoDeletedSnapsh
   expect_second_snapshot_deleted();
 }
 
-// The row of docs/known-issues.md about a damaged former copy.
+// The known issue in README.md about a damaged former copy.
 TEST_F(SnapshotTest, ExpectedFailureRetainedReplicaIsRepairedOnlyOnceItRejoins) {
   start_chain();
   write_blocks("ab");

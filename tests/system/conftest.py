@@ -43,7 +43,7 @@ def pytest_collection_modifyitems(items):
         case_id = item.callspec.id if hasattr(item, "callspec") else None
         for marker in item.iter_markers("open_bug"):
             if not marker.args or case_id in marker.args:
-                item.add_marker(pytest.mark.xfail(reason="see docs/known-issues.md",
+                item.add_marker(pytest.mark.xfail(reason="see the known issues in README.md",
                                                   raises=AssertionError, strict=True))
         if item.get_closest_marker("loop_device") and not os.access("/dev/loop-control", os.W_OK):
             item.add_marker(pytest.mark.skip(reason="loop devices need root"))

@@ -1,4 +1,4 @@
-// Each test asserts that an issue of docs/known-issues.md still occurs.
+// Each test asserts that a known issue of README.md still occurs.
 
 #include <gtest/gtest.h>
 

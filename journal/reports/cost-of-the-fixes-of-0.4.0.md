@@ -1,0 +1,23 @@
+# What the first fixes of 0.4.0 cost together
+
+`c01738a9` is the code before them, and `20e3108d` has most of them. They ran alternately, three times each, on a 32-core virtual machine with nothing else on it, in tmpfs and without TLS.
+No fix was timed by itself.
+
+`bench/mass_fault.py --servers 900 --warm-up 5s --baseline 8s --fault 10s`, at 25,000 requests/s:
+
+| | `c01738a9` | `20e3108d` |
+|---|---|---|
+| Write p99 from the cut on, ms | 449, 436, 415 | 680, 415, 516 |
+| Fault-free write p99, ms | 6.4, 6.6, 6.1 | 12.3, 9.4, 6.6 |
+| Resume p99, s | 0.88, 0.82, 0.84 | 1.35, 0.78, 0.86 |
+| Three copies, s | 13.1, 13.0, 13.5 | 16.5, 15.3, 15.0 |
+| Fault-free cores | 18.7, 19.2, 18.7 | 19.3, 19.8, 19.2 |
+| Cores that the host took away, before and during the fault | 0.2, 0.1, 0.0; 0.4, 0.1, 0.1 | 0.6, 0.6, 0.1; 3.2, 1.0, 1.2 |
+| Wrong reads, errors, leaks | None | None |
+| Writes/s of 8 volumes on 3 servers, closed loop (`catena bench --block-skew 1`) | 118,000, 123,000, 122,000 | 135,000, 140,000, 153,000 |
+
+**The heal is about 2 s slower in every run, and the idle zone uses 3% more CPU.** The median of the main number is 18% higher, but the host took more time from all three newer runs, and the best of them
+equals the best older one. So these runs do not show whether the fixes moved it. We do not know why the closed loop is faster.
+
+Suspects for the heal, none of them profiled: the probe before an exclusion's first seal, the status that each new client causes, and the check of slots in placement.
+Both versions miss the drill's `resume` and `untouched_latency`.

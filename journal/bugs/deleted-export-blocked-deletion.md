@@ -9,9 +9,12 @@
 **Fix.** From format 4 on, the record of an open names an export. A replica reports the gateways whose current clients are all
 exports, and the guard passes them once the volume has none.
 
+**A regression,** found by an independent tester (a model): the replica's report also overrode the gateway's own, which had an outdated NBD reader,
+and the volume was deleted under it. A gateway now says itself whether all its clients are exports (`test_deletion_misses_reader_beside_export.py`).
+
 **Options.** The driver could force the deletion, but it cannot know of an NBD client on the silent host.
 
-**Cost.** An export that was opened before format 4, or was outdated while its gateway still reported it, counts as a client as
+**Cost.** An export that was opened before format 4 counts as a client as
 before.
 
 **Tests.** `test_detached_volume_of_dead_host_is_not_deleted.py`,

@@ -167,6 +167,13 @@ std::vector<ClientRecord> ClientTable::take_idle_records() {
   return records;
 }
 
+bool ClientTable::has_only_exports() const {
+  auto attached = sessions_ | std::views::filter([](const ClientSession& session) {
+                    return session.record.state() == ClientRecord::ATTACHED;
+                  });
+  return !attached.empty() && std::ranges::all_of(attached, is_export);
+}
+
 bool ClientTable::has_connected_export() const {
   return std::ranges::any_of(sessions_, [](const ClientSession& session) {
     return session.connection_count > 0 && is_export(session);

@@ -45,6 +45,8 @@ class ClientTable {
   std::vector<proto::ClientRecord> take_idle_records();
   // Returns whether an NVMe host is connected.
   [[nodiscard]] bool has_connected_export() const;
+  // Returns whether it has attached clients, and all are NVMe exports.
+  [[nodiscard]] bool has_only_exports() const;
   ClientSession& add_connection(const proto::ClientIdentity& identity);
   void remove_connection(ClientSession& session, DisconnectReason reason);
   // Advances every session, and schedules the removal of those that have ended.

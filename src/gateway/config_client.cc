@@ -99,6 +99,12 @@ void ConfigClient::set_expects_client(VolumeId volume, bool expects_client) {
   }
 }
 
+void ConfigClient::set_has_only_exports(VolumeId volume, bool has_only_exports) {
+  subscriptions_.at(volume).has_only_exports = has_only_exports;
+  changed_volumes_.insert(volume);
+  schedule_request();
+}
+
 void ConfigClient::report_stall(proto::StalledVolume report) {
   const VolumeId volume = report.volume_id();
   stall_reports_[volume] = std::move(report);
@@ -230,6 +236,7 @@ void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
     subscription.set_volume_id(volume);
     subscription.set_revision(entry->second.revision);
     subscription.set_expects_client(entry->second.expects_client);
+    subscription.set_has_only_exports(entry->second.has_only_exports);
     if (entry->second.is_attached) {
       request.add_attached_volume_ids(volume);
     } else {

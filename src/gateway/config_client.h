@@ -65,6 +65,7 @@ class ConfigClient {
   void unsubscribe(VolumeId volume);
   void set_attached(VolumeId volume, bool is_attached);
   void set_expects_client(VolumeId volume, bool expects_client);
+  void set_has_only_exports(VolumeId volume, bool has_only_exports);
   // Returns the host name of `gateway`. If that is not known, returns an empty one and asks for it.
   std::string find_gateway_host(NodeId gateway);
   // A report is sent at most once; the caller repeats it for as long as the stall lasts.
@@ -86,6 +87,7 @@ class ConfigClient {
     std::uint64_t revision = 0;
     bool is_attached = false;
     bool expects_client = false;
+    bool has_only_exports = false;
   };
   struct Lookup {
     std::string tenant;

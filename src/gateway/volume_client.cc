@@ -355,6 +355,10 @@ void VolumeClient::report_expected_clients() {
   if (std::exchange(expects_client_, expects_client) != expects_client) {
     config_.set_expects_client(get_spec().id(), expects_client);
   }
+  if (has_only_exports_ != clients_.has_only_exports()) {
+    has_only_exports_ = !has_only_exports_;
+    config_.set_has_only_exports(get_spec().id(), has_only_exports_);
+  }
 }
 
 void VolumeClient::add_attachment(VolumeAttachment* attachment) {

@@ -166,6 +166,7 @@ class VolumeClient final : private ClientSession::Handler {
   CommitPosition commit_position_;
   bool is_attached_ = false;
   bool expects_client_ = false;
+  bool has_only_exports_ = false;
   TimePoint detach_time_;
 
   GuestRequestList waiting_reads_;  // Any of them may have fragments in the window.

@@ -24,9 +24,14 @@ bool includes_every_commit(const proto::Volume& record, NodeId server,
 // one since their last report.
 std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const VolumeState& volume) {
   const GatewayDirectory& directory = chains.gateways;
-  std::vector<NodeId> gateways = directory.list_lost_gateways(volume.id, volume.outdating_time);
+  // An export is a client only until its deletion.
+  const bool has_export = std::ranges::count(volume.record.volume().spec().export_table().exports(),
+                                             0, &proto::NvmeExport::snapshot_id) != 0;
+  std::vector<NodeId> gateways =
+      directory.list_lost_gateways(volume.id, volume.outdating_time, has_export);
   const auto add_gateway = [&](NodeId gateway) {
-    if (!directory.has_reported_since(gateway, volume.reader_time) &&
+    if ((has_export || std::ranges::count(volume.export_gateways, gateway) == 0) &&
+        !directory.has_reported_since(gateway, volume.reader_time) &&
         std::ranges::count(gateways, gateway) == 0) {
       gateways.push_back(gateway);
     }
@@ -35,13 +40,6 @@ std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const Vo
   std::ranges::for_each(volume.reader_gateways, add_gateway);
   if (volume.has_unlisted_readers) {
     std::ranges::for_each(directory.list_unreported_gateways(volume.reader_time), add_gateway);
-  }
-  // An export is a client only until its deletion.
-  const auto& exports = volume.record.volume().spec().export_table().exports();
-  if (std::ranges::count(exports, 0, &proto::NvmeExport::snapshot_id) == 0) {
-    std::erase_if(gateways, [&](NodeId gateway) {
-      return std::ranges::count(volume.export_gateways, gateway) != 0;
-    });
   }
   return gateways;
 }

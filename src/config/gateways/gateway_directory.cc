@@ -87,6 +87,7 @@ void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayR
   for (const auto& subscription : request.subscriptions()) {
     Subscriber& subscriber = subscribe(gateway, subscription.volume_id());
     subscriber.expects_client = subscription.expects_client();
+    subscriber.has_only_exports = subscription.has_only_exports();
     add_volume(gateway, subscription.volume_id(), subscription.revision(), update);
   }
   for (const VolumeId volume : request.attached_volume_ids()) {
@@ -111,6 +112,9 @@ void GatewayDirectory::remove_gateway(NodeId gateway) {
         LostShard& lost = lost_shards_[gateway];
         lost.time = loop_.get_time();
         lost.volumes.insert(volume);
+        if (!subscriber.has_only_exports) {
+          lost.nbd_volumes.insert(volume);
+        }
       }
       unsubscribe(gateway, volume);
     }
@@ -192,10 +196,11 @@ std::vector<NodeId> GatewayDirectory::list_subscribers(VolumeId volume,
   return attached;
 }
 
-std::vector<NodeId> GatewayDirectory::list_lost_gateways(VolumeId volume, TimePoint time) const {
+std::vector<NodeId> GatewayDirectory::list_lost_gateways(VolumeId volume, TimePoint time,
+                                                         bool counts_exports) const {
   std::vector<NodeId> gateways;
   for (const auto& [shard, lost] : lost_shards_) {
-    if (lost.time >= time && lost.volumes.contains(volume) &&
+    if (lost.time >= time && (counts_exports ? lost.volumes : lost.nbd_volumes).contains(volume) &&
         state_.get_gateways().contains(strip_shard(shard))) {
       gateways.push_back(strip_shard(shard));
     }

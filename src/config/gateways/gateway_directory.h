@@ -49,7 +49,8 @@ class GatewayDirectory {
   [[nodiscard]] std::vector<NodeId> list_expecting_gateways(VolumeId volume) const;
   // Returns the gateways that had a client of either kind when their connection closed at `time` or
   // later, and have not reported since.
-  [[nodiscard]] std::vector<NodeId> list_lost_gateways(VolumeId volume, TimePoint time) const;
+  [[nodiscard]] std::vector<NodeId> list_lost_gateways(VolumeId volume, TimePoint time,
+                                                       bool counts_exports = true) const;
   void set_host(NodeId gateway, const std::string& host) { known_gateways_[gateway] = host; }
   // Returns an empty name if the gateway has reported none.
   [[nodiscard]] std::string find_host(NodeId gateway) const;
@@ -81,6 +82,7 @@ class GatewayDirectory {
     NodeId gateway;
     bool is_attached = false;
     bool expects_client = false;
+    bool has_only_exports = false;
   };
 
   struct ShardReport {
@@ -90,7 +92,8 @@ class GatewayDirectory {
 
   struct LostShard {
     TimePoint time;
-    absl::btree_set<VolumeId> volumes;  // That had a client.
+    absl::btree_set<VolumeId> volumes;      // That had a client.
+    absl::btree_set<VolumeId> nbd_volumes;  // That had one which is no NVMe export.
   };
 
   // A GatewayUpdate whose `volumes` are serialized as they are added, which saves their copies.

@@ -15,3 +15,12 @@ for the whole fault, presumably because healthy hosts have such peaks too.
 **Cost.** A median of 15 values for each heartbeat, and one more over the servers in each check.
 
 **Test.** `FirstVerdictTest.HostWhoseHeartbeatsAreAllLateIsStarvedWithoutAHighPeak`, and the five tests.
+
+**Still open.** Of the seeds 1 to 40, eight failed at least one of the five tests before this and the two related fixes ([a late status](full-member-with-a-late-status.md),
+[a lag from before a return](lag-from-before-a-return.md)), and four do now. Each has a timeout of a starved host:
+
+| Seeds | Tests | When |
+|---|---|---|
+| 6, 29 | All five | Within 1.5 s of the first starvation, before the zone has measured any overload. Nothing tells that from a failure |
+| 3 | `HealOfAMassCutEnds` | 0.7 s after the verdict on the cut, while a fault counts as spreading and gets the short timeout |
+| 12 | The same | 6 s after that verdict, unconfirmed. The cause was not traced |

@@ -6,6 +6,32 @@
 namespace catena::sim {
 namespace {
 
+// Guests of both volumes have the same client numbers, and must still be different processes.
+TEST_F(CloneTest, OutdatedGuestOfACloneIsRefusedAfterAGatewayRestart) {
+  start_cluster({});
+  fill_volume(kImageBlocks);
+  Guest& source_guest = get_guest(0);
+  source_guest.exit();
+  ASSERT_EQ(execute_request("create_snapshot { name: 'v1' snapshot: 'base' }"), "");
+  workload_->clone_volume(source_guest.get_volume(), "base", {kFirstGateway, kSecondGateway}, {});
+  workload_->wait_until_idle("cloning");
+  Guest& outdated_guest = get_guest(1);
+  Guest& writer = get_guest(2);
+  outdated_guest.read(kFirstBlock);
+  workload_->wait_until_idle("read");
+  writer.write(kFirstBlock);
+  workload_->wait_until_idle("write");
+  ASSERT_EQ(writer.get_last_status(), IoStatus::kOk);
+  writer.exit();
+
+  cluster_->stop_node(kFirstGateway, StopMode::kCrash);
+  cluster_->start_node(kFirstGateway);
+  workload_->wait_until_idle("gateway restart");
+  outdated_guest.write(kFirstBlock);
+  workload_->wait_until_idle("outdated write");
+  EXPECT_EQ(outdated_guest.get_last_status(), IoStatus::kNotOwner);
+}
+
 TEST_F(CloneTest, CloneUsesOnlyTheSpaceOfItsWrites) {
   start_with_clone();
   clones_->write_sectors("clone", {{3, 4}, {8, 16}});

@@ -365,6 +365,17 @@ class MissedChainTest : public FreshnessTest {
     cluster_->start_node(server);
   }
 
+  // No stamp proves the disk of `witness`, which has every write.
+  void adopt_and_confirm(NodeId witness) {
+    start_servers_except({});
+    ASSERT_EQ(execute_request("rebuild {}"), "");
+    EXPECT_EQ(confirm_witness(witness, kAcceptLoss), "");
+    cluster_->start_node(kFirstGateway);
+    get_guest().restart();
+    workload_->wait_until_idle("connection");
+    workload_->read_volumes();
+  }
+
   void expect_wait_under_new_leader() {
     cluster_->get_metadata_cluster().depose_leader();
     world_.run_for(20min);  // Beyond the hold-down.
@@ -413,13 +424,7 @@ TEST_F(MissedChainTest, BlankServerOutsideTheAdoptedChainCountsAsMissing) {
   restart_on_blank_disk(later_chain[1]);
   rebuild_without({later_chain[0]});
   expect_wait_under_new_leader();
-  start_servers_except({});
-  ASSERT_EQ(execute_request("rebuild {}"), "");
-  EXPECT_EQ(confirm_witness(later_chain[0], kAcceptLoss), "");  // No stamp proves its disk.
-  cluster_->start_node(kFirstGateway);
-  get_guest().restart();
-  workload_->wait_until_idle("connection");
-  workload_->read_volumes();
+  adopt_and_confirm(later_chain[0]);
 }
 
 TEST_F(MissedChainTest, ServersThatFirstStartOnBlankDisksStayMissed) {
@@ -434,9 +439,7 @@ TEST_F(MissedChainTest, ServersThatFirstStartOnBlankDisksStayMissed) {
     cluster_->stop_node(later_chain[index], StopMode::kPowerLoss);
     cluster_->get_node(later_chain[index]).image = images_[index];
   }
-  start_servers_except({});
-  ASSERT_EQ(execute_request("rebuild {}"), "");
-  expect_every_write();
+  adopt_and_confirm(later_chain[0]);  // The blank disks' stamps have made the originals stale.
 }
 
 TEST_F(MissedChainTest, OnlyMissedServerNeedsNoRebuildAfterItsDiskIsReplaced) {

@@ -93,9 +93,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
                                                   *reply.mutable_revocations());
   catalog_.add_server(sender);
   const ServerState& server = zone_.get_server(sender);
-  // The stamp of a blank disk would make the missed one stale.
-  if (!server.record.is_missed_by_rebuild() &&
-      components_.stamps.handle_echo(sender, heartbeat.stamp())) {
+  if (components_.stamps.handle_echo(sender, heartbeat.stamp())) {
     commit_stamps();
   }
   // The stamps of an unchecked store may be outdated.

@@ -5,7 +5,6 @@
 
 #include <optional>
 
-#include "config/api/attempt_history.h"
 #include "config/api/request_target.h"
 #include "sim/checks/violation.h"
 
@@ -15,28 +14,22 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kAnswerTimeout = 120s;
 
-void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion,
-                  const config::AttemptHistory& history = {});
+void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion);
 
 // One attempt. If it is destroyed without a final answer, for example with its process, the request
 // is submitted again.
 class Attempt {
  public:
-  Attempt(Cluster& cluster, admin::Request request, AdminCompletion completion,
-          config::AttemptHistory history)
-      : cluster_(cluster),
-        request_(std::move(request)),
-        completion_(std::move(completion)),
-        history_(std::move(history)) {}
+  Attempt(Cluster& cluster, admin::Request request, AdminCompletion completion)
+      : cluster_(cluster), request_(std::move(request)), completion_(std::move(completion)) {}
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
 
   ~Attempt() {
     if (completion_) {
       cluster_.get_world().get_loop().start_timer(
-          kRetryDelay,
-          [&cluster = cluster_, request = request_, completion = completion_, history = history_] {
-            send_request(cluster, request, completion, history);
+          kRetryDelay, [&cluster = cluster_, request = request_, completion = completion_] {
+            send_request(cluster, request, completion);
           });
     }
   }
@@ -48,10 +41,9 @@ class Attempt {
       spdlog::info("admin: {} => {}", request_.ShortDebugString(),
                    response ? response->ShortDebugString() : response.error().message);
     }
-    if (auto outcome =
-            history_.add_attempt(std::move(response), config::AttemptHistory::Source::kReplica)) {
+    if (!is_retryable(response)) {
       cluster_.get_world().get_loop().defer(
-          std::bind_front(std::exchange(completion_, nullptr), *std::move(outcome)));
+          std::bind_front(std::exchange(completion_, nullptr), std::move(response)));
     }
   }
 
@@ -59,13 +51,10 @@ class Attempt {
   Cluster& cluster_;
   admin::Request request_;
   AdminCompletion completion_;
-  config::AttemptHistory history_;
 };
 
-void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion,
-                  const config::AttemptHistory& history) {
-  auto attempt =
-      std::make_unique<Attempt>(cluster, std::move(request), std::move(completion), history);
+void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion) {
+  auto attempt = std::make_unique<Attempt>(cluster, std::move(request), std::move(completion));
   const NodeId leader = cluster.get_metadata_cluster().get_leader();
   if (leader == NodeId::kNone || !cluster.get_node(leader).process) {
     return;

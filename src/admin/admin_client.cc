@@ -13,12 +13,12 @@
 
 #include "admin/admin_token.h"
 #include "admin/api_routes.h"
+#include "admin/attempt_history.h"
 #include "admin/change_log.h"
 #include "admin/hedged_query.h"
 #include "base/assign_or_return.h"
 #include "base/backoff.h"
 #include "base/host_name.h"
-#include "config/api/attempt_history.h"
 
 namespace catena {
 namespace {
@@ -42,8 +42,8 @@ std::string describe_caller() {
       sudo_user != nullptr ? fmt::format(" via sudo by {}", sudo_user) : ""));
 }
 
-config::AttemptHistory::Source get_source(const AdminAttempt& attempt) {
-  using Source = config::AttemptHistory::Source;
+AttemptHistory::Source get_source(const AdminAttempt& attempt) {
+  using Source = AttemptHistory::Source;
   if (!attempt.has_reached_replica) {
     return Source::kNoAnswer;
   }
@@ -155,11 +155,12 @@ AdminResult AdminClient::send_change(const HttpRequest& request, Duration timeou
   const auto deadline = Clock::now() + timeout;
   auto last_contact_time = Clock::now();
   Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
-  config::AttemptHistory history;
+  AttemptHistory history;
   for (bool is_first = true;; is_first = false) {
     // A change may wait for storage servers, but leaves time for an attempt at the next leader.
     AdminAttempt attempt = connection_.send_request(request, timeout / 2);
     if (auto outcome = history.add_attempt(std::move(attempt.result), get_source(attempt))) {
+      has_made_change_ |= outcome->has_value();
       return *std::move(outcome);
     }
     retry_after_count_ += attempt.retry_after > 0s ? 1 : 0;

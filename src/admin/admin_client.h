@@ -34,6 +34,8 @@ class AdminClient {
 
   // Is set if the last `read` was stale, or an earlier page of the same list.
   [[nodiscard]] const std::optional<Staleness>& get_staleness() const { return staleness_; }
+  // Returns whether a change has succeeded.
+  [[nodiscard]] bool has_made_change() const { return has_made_change_; }
   // Returns how many responses have carried a Retry-After header.
   [[nodiscard]] std::size_t get_retry_after_count() const { return retry_after_count_; }
 
@@ -52,6 +54,7 @@ class AdminClient {
   std::string token_;
   ReplicaConnection connection_;
   std::optional<Staleness> staleness_;
+  bool has_made_change_ = false;
   std::size_t failure_count_ = 0;
   std::size_t retry_after_count_ = 0;
 };

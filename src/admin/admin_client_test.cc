@@ -166,12 +166,12 @@ TEST_F(AdminClientTest, SaysThatAnUnansweredChangeMayHaveTakenEffect) {
   EXPECT_THAT(error.message, StartsWith("outcome unknown: "));
 }
 
-TEST_F(AdminClientTest, RevokedTokenDoesNotRefuteAnEarlierAttempt) {
+TEST_F(AdminClientTest, RefusalDoesNotRefuteAnEarlierAttempt) {
   AdminClient client = create_client({start_replica(
-      {make_failure(ErrorCode::kTimeout), make_failure(ErrorCode::kPermissionDenied)})});
+      {make_failure(ErrorCode::kTimeout), make_failure(ErrorCode::kFailedPrecondition)})});
   request_.mutable_pause_recovery();
   EXPECT_EQ(client.call(request_).error().code, ErrorCode::kOutcomeUnknown);
-  EXPECT_EQ(client.call(request_).error().code, ErrorCode::kPermissionDenied);
+  EXPECT_EQ(client.call(request_).error().code, ErrorCode::kFailedPrecondition);
 }
 
 TEST_F(AdminClientTest, PendingChangeIsNotRepeated) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "admin/attempt_history.h"
 #include "base/assign_or_return.h"
 #include "base/units.h"
 
@@ -52,6 +53,9 @@ void AdminCommand::set_action(
         CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
         Status status =
             action({client, command.app.count("--json") > 0, cluster}, *command.request);
+        if (!status && client.has_made_change() && !may_have_effect(status.error())) {
+          return std::unexpected(make_outcome_unknown(status.error()));
+        }
         if (const std::optional<Staleness>& staleness = client.get_staleness();
             staleness && !is_retryable(status)) {
           throw StaleAnswerError(fmt::format("{}this answer may be out of date: {}",

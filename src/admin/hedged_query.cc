@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kHedgeDelay = 200ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kAttemptTimeout = 3s;  // The service answers a read within 2 s.
+constexpr Duration kChainWait = 8s;  // What the leader may add for a volume's list of snapshots.
 
 enum class AttemptKind : std::uint8_t { kNoAnswer, kRedirect, kRefusal, kStale, kCurrent };
 
@@ -21,6 +22,10 @@ AttemptKind get_kind(const AdminAttempt& attempt) {
     return AttemptKind::kRedirect;
   }
   return attempt.retry_after > 0s ? AttemptKind::kRefusal : AttemptKind::kNoAnswer;
+}
+
+Duration get_chain_wait(const HttpRequest& request) {
+  return request.target.ends_with("/snapshots") ? kChainWait : 0s;
 }
 
 auto get_rank(const AdminAttempt& attempt) {
@@ -54,8 +59,10 @@ void HedgedQuery::wait_for_outcome(Clock::time_point stale_time, Clock::time_poi
   std::unique_lock lock(mutex_);
   while (true) {
     const AttemptKind kind = get_kind(best_.attempt);
-    Clock::time_point end_time = std::min(
-        deadline, kind == AttemptKind::kStale ? stale_time : contact_time_ + kUnreachableTimeout);
+    Clock::time_point end_time =
+        std::min(deadline, kind == AttemptKind::kStale
+                               ? stale_time
+                               : contact_time_ + kUnreachableTimeout + get_chain_wait(request_));
     if (is_every_replica_unreachable()) {
       end_time = std::min(end_time, stale_time);
     }
@@ -105,7 +112,8 @@ void HedgedQuery::repeat_request(Worker& worker) {
   while (!is_finished_) {
     worker.is_sending = true;
     lock.unlock();
-    AdminAttempt attempt = worker.connection.send_request(request_, kAttemptTimeout);
+    AdminAttempt attempt =
+        worker.connection.send_request(request_, kAttemptTimeout + get_chain_wait(request_));
     lock.lock();
     worker.is_sending = false;
     if (is_finished_) {

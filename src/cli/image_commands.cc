@@ -235,7 +235,7 @@ Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
     request.mutable_delete_volume()->set_name(incomplete.volume);
     request.mutable_delete_volume()->set_force(true);
     const Result<admin::Response> deleted = client.call(request);
-    if (!created && !deleted && !is_retryable(deleted)) {
+    if (!created && !deleted && !is_retryable(deleted) && !may_have_effect(deleted.error())) {
       return status;
     }
     return make_error(status.error().code, "{}; the incomplete volume '{}' {}",

@@ -1,20 +1,17 @@
-#include "config/api/attempt_history.h"
+#include "admin/attempt_history.h"
 
-namespace catena::config {
+namespace catena {
 
 std::optional<AdminResult> AttemptHistory::add_attempt(AdminResult result, Source source) {
   if (result) {
     return result;
   }
   const Error& error = result.error();
+  // A refusal does not clear it: the leader may have lost its store, or be of version 0.3.0.
+  may_have_effect_ |= may_have_effect(error);
   if (!is_retryable(result)) {
-    // The leader's request log gives every other refusal, and knows the earlier attempts.
-    const bool is_about_attempt =
-        error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kIo;
-    may_have_effect_ = (may_have_effect_ && is_about_attempt) || may_have_effect(error);
     return std::unexpected(qualify_error(error));
   }
-  may_have_effect_ |= may_have_effect(error);
   // A redirect or a stopped follower says nothing about why the leader has failed.
   if (source == Source::kReplica || cause_source_ != Source::kReplica) {
     cause_ = error;
@@ -35,11 +32,12 @@ Error AttemptHistory::qualify_error(Error error) const {
   if (error.code == ErrorCode::kPending) {
     return {error.code, "pending: " + error.message};
   }
-  if (may_have_effect_) {
-    return {ErrorCode::kOutcomeUnknown,
-            fmt::format("outcome unknown: {}; the request may have taken effect", error.message)};
-  }
-  return error;
+  return may_have_effect_ ? make_outcome_unknown(error) : error;
 }
 
-}  // namespace catena::config
+Error make_outcome_unknown(const Error& error) {
+  return {ErrorCode::kOutcomeUnknown,
+          fmt::format("outcome unknown: {}; the request may have taken effect", error.message)};
+}
+
+}  // namespace catena

@@ -4,7 +4,7 @@
 
 #include "config/common/admin_operation.h"
 
-namespace catena::config {
+namespace catena {
 
 // A client's conclusion from the attempts of one change, all of which have one idempotency key.
 class AttemptHistory {
@@ -24,4 +24,7 @@ class AttemptHistory {
   Source cause_source_ = Source::kNoAnswer;
 };
 
-}  // namespace catena::config
+// Returns `error` as a command reports it after a change that may have taken effect.
+Error make_outcome_unknown(const Error& error);
+
+}  // namespace catena

@@ -26,12 +26,24 @@ record from the head's report, because its own change could hide the outcome.
 |---|---|
 | A request id in the revert's log record and in the table | Rejected. It needs a new format, the record's tag has 28 bytes, and a later change still erases the evidence of a creation or deletion |
 | Detect an effect from the catalog's write count | Rejected. An import deletes abandoned volumes before it can be refused, and a query can start a chain change |
-| Let the client call every error after a 504 uncertain | Rejected. It does nothing for the API's other clients, and no repetition could ever end in a refusal |
+| Let the client call every error after a 504 uncertain | Not enough: it does nothing for the API's other clients. First rejected, and then added (see below) |
 | 202 for a pending change | Rejected. Released clients take 2xx for completion, but repeat a 504 |
 | Exit status 4 | Rejected. Scripts that test for 1 would miss the failure. The line on stderr has a fixed prefix instead |
 
 **Cost.** One more small record for each change that takes several steps, in commits that took place anyway. A creation with `count`
 that runs out of space halfway gets 504 instead of 507. A lost metadata store forgets the keys.
+
+**What testers of the fix (models) found.**
+
+| Gap | Fix |
+|---|---|
+| After a loss of etcd, the repetition of an applied revert was refused before it reached the log, and the command trusted that | No refusal clears the client's knowledge of an unanswered attempt |
+| `server drain --wait` and `config restore` failed plainly after an earlier request had succeeded | The commands' common wrapper qualifies any error after a change |
+| A pending `volume resize --reconnect` never reconnected, because the waiting attempt did that | The volume's record holds the pending reconnect |
+| A repeated deletion with `count` resolved its names again, and deleted an older volume that had been renamed into the range | The progress counts the finished names |
+| The repetition of a pending clone failed for good once its snapshot was deleted | It only waits for its volumes |
+| On a stalled chain, the commands that list snapshots first gave up each attempt after 3 s, and blamed the config service | That query waits for the leader's 8 s |
+| A repeated `config rebuild` was refused as needless | Its result is stored under its key |
 
 **Why the simulator missed it.** Its model followed the log, its operator sent no key, and no stall outlasted two attempts. It now counts the
 commands that were not refused, and has a phase of long stalls. With the progress dropped between attempts, 8 of 78 seeds failed.

@@ -331,6 +331,30 @@ TEST_F(OwnershipTest, DelayedHandoverDoesNotPassALaterOwner) {
   EXPECT_EQ(write_block(target), IoStatus::kNotOwner);
 }
 
+TEST_F(OwnershipTest, RepeatedHandoverDoesNotReachAnotherClient) {
+  start_cluster({});
+  fill_volume(kVolumeBlocks, {kFirstGateway, kSecondGateway, kSecondGateway});
+  Guest& outdated = start_guest(1);
+  ASSERT_EQ(read_sectors(outdated), IoStatus::kOk);
+  ASSERT_EQ(write_block(get_owner()), IoStatus::kOk);
+  Guest& target = start_guest(2);
+  world_.run_for(2s);
+  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+    cluster_->get_network().partition(kSecondGateway, server);
+  }
+  const admin::Request request = parse_admin_request(
+      "idempotency_key: 'a' hand_over_volume { name: 'v1' gateway: 'gateway-1' }");
+  ASSERT_EQ(execute_admin_request(*cluster_, request).error().code, ErrorCode::kOutcomeUnknown);
+  cluster_->get_network().heal();
+  world_.run_for(10s);
+  target.exit();
+  world_.run_for(2s);
+  const auto response = execute_admin_request(*cluster_, request);
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(write_block(outdated), IoStatus::kNotOwner);
+}
+
 TEST_F(OwnershipTest, RepeatedRevertsDoNotReleaseASilentOwner) {
   start_owner();
   const auto execute_request = [this](const char* text) {

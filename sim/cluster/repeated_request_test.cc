@@ -106,6 +106,60 @@ TEST_F(RepeatedRequestTest, InterruptedCreationDoesNotRecreateADeletedVolume) {
   EXPECT_EQ(count_volumes(), 1);
 }
 
+TEST_F(RepeatedRequestTest, PendingResizeReconnectsItsClientsOnce) {
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
+  const std::string resize =
+      "idempotency_key: 'a' update_volume { name: 'v' size_bytes: 8192 reconnect_clients: true }";
+  const auto get_sequence = [this] {
+    return cluster_->get_metadata().find_volume(1)->volume().spec().reconnect_sequence();
+  };
+  stop_servers();
+  expect_error(resize, ErrorCode::kPending);
+  EXPECT_EQ(get_sequence(), 0);
+  change_leader();
+  start_servers();
+  world_.run_for(30s);
+  EXPECT_EQ(get_sequence(), 1);
+  EXPECT_EQ(execute_request(resize).value().volume().size_bytes(), 8192);
+  EXPECT_EQ(get_sequence(), 1);
+}
+
+TEST_F(RepeatedRequestTest, RepeatedRebuildReturnsItsResult) {
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
+  cluster_->roll_back_metadata({});
+  world_.run_for(5s);
+  for (int round = 0; round < 2; ++round) {
+    const auto response = execute_request("idempotency_key: 'a' rebuild {}");
+    ASSERT_TRUE(response) << response.error().message;
+    EXPECT_EQ(response->rebuilt().volume_count(), 1);
+    world_.run_for(5s);
+  }
+  expect_error("idempotency_key: 'b' rebuild {}", ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(RepeatedRequestTest, InterruptedRangeDeletionKeepsAnOlderVolumeThatWasRenamed) {
+  ASSERT_TRUE(execute_request("create_volume { name: 'kept' size_bytes: 4096 }"));
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 count: 2 }"));
+  const std::string deletion =
+      "idempotency_key: 'a' expected_id: 3 delete_volume { name: 'v' count: 2 }";
+  ASSERT_TRUE(execute_request(deletion));
+  ASSERT_TRUE(execute_request("rename_volume { name: 'kept' new_name: 'v1' }"));
+  discard_results();
+  EXPECT_EQ(execute_request(deletion).value().deleted().deleted_count(), 2);
+  EXPECT_EQ(count_volumes(), 1);
+}
+
+TEST_F(RepeatedRequestTest, InterruptedCloningSucceedsWithoutItsSnapshot) {
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
+  ASSERT_TRUE(execute_request("create_snapshot { name: 'v' snapshot: 's' }"));
+  const std::string cloning =
+      "idempotency_key: 'a' clone_volume { name: 'v' snapshot: 's' new_name: 'clone' }";
+  ASSERT_TRUE(execute_request(cloning));
+  ASSERT_TRUE(execute_request("delete_snapshot { name: 'v' snapshot: 's' }"));
+  discard_results();
+  EXPECT_TRUE(execute_request(cloning));
+}
+
 TEST_F(RepeatedRequestTest, DeletedParentAcceptsNoChange) {
   ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
   ASSERT_TRUE(execute_request("create_snapshot { name: 'v' snapshot: 's' }"));

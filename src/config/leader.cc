@@ -186,6 +186,9 @@ void Leader::handle_admin_request(const admin::Request& request, AdminCallback c
   const bool is_bootstrap = request.has_bootstrap() && catalog_.get_phase() == LeaderPhase::kEmpty;
   if (!is_bootstrap && !request.has_rebuild()) {
     admin_.handle_request(request, std::move(callback));
+  } else if (std::optional<AdminResult> result = admin_.get_request_log().find_result(request);
+             result && request.has_rebuild() && catalog_.get_phase() == LeaderPhase::kActive) {
+    callback(*std::move(result));
   } else if (rebuild_) {
     callback(make_error(ErrorCode::kUnavailable, "a rebuild is already in progress"));
   } else if (is_bootstrap) {
@@ -201,11 +204,12 @@ void Leader::handle_admin_request(const admin::Request& request, AdminCallback c
     callback(make_error(ErrorCode::kUnavailable, "{} is still checking the config store",
                         zone_.options.self));
   } else {
-    start_rebuild(request.rebuild().force(), std::move(callback));
+    start_rebuild(request, std::move(callback));
   }
 }
 
-void Leader::start_rebuild(bool is_forced, AdminCallback callback) {
+void Leader::start_rebuild(const admin::Request& request, AdminCallback callback) {
+  const bool is_forced = request.rebuild().force();
   if (catalog_.get_phase() == LeaderPhase::kVerifying && !is_forced) {
     callback(make_error(ErrorCode::kFailedPrecondition,
                         "a majority of the servers has not reported; start them or use --force"));
@@ -225,9 +229,9 @@ void Leader::start_rebuild(bool is_forced, AdminCallback callback) {
   rebuild_ = std::make_unique<Rebuild>(catalog_, zone_.health, transport_, is_forced,
                                        highest_peer_revision_);
   admin_.run_operation([this] { return rebuild_->collect_reports(); },
-                       [this, callback = std::move(callback)](AdminResult result) mutable {
+                       [this, request, callback = std::move(callback)](AdminResult result) mutable {
                          if (result) {
-                           commit_rebuild(std::move(callback));
+                           commit_rebuild(request, std::move(callback));
                          } else {
                            rebuild_.reset();
                            callback(std::move(result));
@@ -235,10 +239,17 @@ void Leader::start_rebuild(bool is_forced, AdminCallback callback) {
                        });
 }
 
-void Leader::commit_rebuild(AdminCallback callback) {
+void Leader::commit_rebuild(const admin::Request& request, AdminCallback callback) {
   enter_rolled_back_phase();
   rebuild_->write_state();
-  admin_.run_operation([this] { return rebuild_->get_result(); },
+  const auto get_result = [this, request] {
+    std::optional<AdminResult> result = rebuild_->get_result();
+    if (result) {
+      admin_.get_request_log().record_result(request, *result);
+    }
+    return result;
+  };
+  admin_.run_operation(get_result,
                        [this, callback = std::move(callback)](AdminResult result) mutable {
                          if (result) {
                            host_.request_resignation();

@@ -104,8 +104,8 @@ class Leader {
   [[nodiscard]] bool proves_rollback(const ServerState& server,
                                      const proto::Registration& registration) const;
   void enter_rolled_back_phase();
-  void start_rebuild(bool is_forced, AdminCallback callback);
-  void commit_rebuild(AdminCallback callback);
+  void start_rebuild(const admin::Request& request, AdminCallback callback);
+  void commit_rebuild(const admin::Request& request, AdminCallback callback);
 
   Host& host_;
   Transport& transport_;

@@ -452,10 +452,14 @@ void Gateway::handle_owner_query(NodeId sender, proto::OwnerQuery query) {
 
 void Gateway::handle_handover(NodeId leader, proto::Handover handover) {
   VolumeClient* client = find_client(handover.volume_id());
-  const auto owner_version =
-      handover.has_owner_version() ? std::optional(handover.owner_version()) : std::nullopt;
-  auto send_reply = [&transport = context_.transport, leader,
-                     reply = std::move(handover)](const Result<std::string>& description) mutable {
+  if (client == nullptr) {
+    return;
+  }
+  const ClientSession* session = client->get_clients().find_newest_client();
+  const std::uint32_t newest_id = session == nullptr ? 0 : session->record.id();
+  auto send_reply = [&transport = context_.transport, leader, newest_id,
+                     reply = handover](const Result<std::string>& description) mutable {
+    reply.set_client_id(newest_id);
     if (description) {
       reply.set_client(*description);
     } else {
@@ -464,8 +468,14 @@ void Gateway::handle_handover(NodeId leader, proto::Handover handover) {
     }
     send_protobuf(transport, leader, Lane::kBulk, MessageType::kHandoverReply, reply);
   };
-  if (client != nullptr) {
-    client->start_handover(owner_version, std::move(send_reply));
+  if (session != nullptr && handover.is_query()) {
+    send_reply(session->record.identity().description());
+  } else if (handover.client_id() != 0 && handover.client_id() != newest_id) {
+    send_reply(make_error(ErrorCode::kNotFound, "its newest client has changed since the command"));
+  } else {
+    client->start_handover(
+        handover.has_owner_version() ? std::optional(handover.owner_version()) : std::nullopt,
+        std::move(send_reply));
   }
 }
 

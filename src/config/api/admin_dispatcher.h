@@ -21,6 +21,7 @@ class AdminDispatcher {
   std::optional<AdminResult> answer_query(const admin::Request& request);
   // Polls `operation` until it ends, and answers once its changes are committed.
   void run_operation(AdminOperation operation, AdminCallback callback);
+  RequestLog& get_request_log() { return request_log_; }
   // Fails the unanswered requests with kTimeout. Their commit callbacks must not run afterwards.
   void abort_requests();
 

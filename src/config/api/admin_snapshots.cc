@@ -432,6 +432,9 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
 Result<AdminOperation> start_volume_cloning(const AdminContext& context,
                                             const admin::CloneVolumeRequest& request,
                                             const SharedProgress& progress) {
+  if (progress->has_effect()) {  // The source may be gone by now.
+    return start_volume_creation(context, make_creation_request(request, {}, {}), progress);
+  }
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
                           find_source_volume(context.zone, request.name()));
   struct Cloning {

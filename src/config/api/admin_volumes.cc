@@ -67,10 +67,11 @@ class VolumeCreation {
       progress_time_ = zone_.get_time();
     }
     const Status status = create_next_volumes();
-    if (next_index_ > progress_->get_state().created_count()) {
+    if (next_index_ > progress_->get_state().finished_name_count()) {
       progress_->change_state([this](proto::RequestProgress& state) {
         state.set_has_partial_effect(true);
-        state.set_created_count(next_index_);
+        state.set_has_effect(next_index_ == names_.get_size());
+        state.set_finished_name_count(next_index_);
       });
     }
     if (!status) {
@@ -193,7 +194,7 @@ class VolumeCreation {
   std::optional<proto::VolumeParent> parent_;
   SharedProgress progress_;
   // The earlier attempts have created the names below this index, even those that are gone by now.
-  std::uint64_t first_new_index_ = progress_->get_state().created_count();
+  std::uint64_t first_new_index_ = progress_->get_state().finished_name_count();
   bool are_names_released_ = false;
   std::uint64_t next_index_ = 0;
   std::deque<VolumeId> pending_;
@@ -263,23 +264,20 @@ Result<VolumeId> update_volume(const AdminContext& context,
   }
   CATENA_ASSIGN_OR_RETURN(Labels labels, change_labels(volume->record.labels().entries(),
                                                        request.labels(), request.remove_labels()));
-  context.catalog.change_volume(volume->id, VolumeWrite::kForMembers,
-                                [&](proto::VolumeRecord& record) {
-                                  apply_update(request, record);
-                                  if (labels.empty()) {
-                                    record.clear_labels();
-                                  } else {
-                                    *record.mutable_labels()->mutable_entries() = std::move(labels);
-                                  }
-                                });
+  context.catalog.change_volume(
+      volume->id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
+        apply_update(request, record);
+        if (request.reconnect_clients()) {
+          record.set_pending_reconnect_sequence(
+              allocate_sequence(context.catalog, record, spec.reconnect_sequence()));
+        }
+        if (labels.empty()) {
+          record.clear_labels();
+        } else {
+          *record.mutable_labels()->mutable_entries() = std::move(labels);
+        }
+      });
   return volume->id;
-}
-
-void reconnect_clients(Catalog& catalog, VolumeId id) {
-  catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
-    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
-    spec.set_reconnect_sequence(allocate_sequence(catalog, record, spec.reconnect_sequence()));
-  });
 }
 
 Status attach_volume(const AdminContext& context, const std::string& name, VolumeId id,
@@ -363,6 +361,12 @@ Result<AdminOperation> start_volume_creation(const AdminContext& context,
                                              const SharedProgress& progress,
                                              const std::optional<proto::VolumeParent>& parent) {
   CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
+  if (progress->has_effect()) {
+    if (request.incomplete()) {
+      names.name = make_incomplete_name(request.name(), request.request_id());
+    }
+    return VolumeCreation(context, std::move(request), std::move(names), parent, progress);
+  }
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
   CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
@@ -400,15 +404,12 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
     progress->record_effect(id);
   }
   // A gateway that is cut off gets the read-only flag from the chain.
-  auto is_updated =
-      [&context, &zone, needs_chain = request.has_read_only() || request.has_size_bytes(),
-       size_bytes = request.size_bytes(), needs_reconnect = request.reconnect_clients(),
-       start_time = zone.get_time()](const VolumeState& current) mutable -> Result<bool> {
-    const bool has_size = current.record.volume().spec().size_bytes() >= size_bytes;
-    if (has_size && std::exchange(needs_reconnect, false)) {
-      reconnect_clients(context.catalog, current.id);
-    }
-    if (has_size && is_delivered(zone.chains, current)) {
+  auto is_updated = [&context, &zone,
+                     needs_chain = request.has_read_only() || request.has_size_bytes(),
+                     size_bytes = request.size_bytes(),
+                     start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
+    if (current.record.volume().spec().size_bytes() >= size_bytes &&
+        current.record.pending_reconnect_sequence() == 0 && is_delivered(zone.chains, current)) {
       return true;
     }
     if (zone.get_time() - start_time < kDeliveryTimeout) {

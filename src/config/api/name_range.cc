@@ -20,7 +20,8 @@ Result<NameRange> make_name_range(const std::string& name, std::uint64_t count) 
   return NameRange{name, count};
 }
 
-std::vector<VolumeId> list_named_volumes(const Catalog& catalog, const NameRange& names) {
+std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target) {
+  const NameRange names{target.name, std::min(target.count, kMaxVolumesPerRequest)};
   std::vector<VolumeId> ids;
   for (std::uint64_t index = 0; index < names.get_size(); ++index) {
     if (const auto named = catalog.get_volume_names().find(names.get_name(index));
@@ -29,10 +30,6 @@ std::vector<VolumeId> list_named_volumes(const Catalog& catalog, const NameRange
     }
   }
   return ids;
-}
-
-std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target) {
-  return list_named_volumes(catalog, {target.name, std::min(target.count, kMaxVolumesPerRequest)});
 }
 
 }  // namespace catena::config

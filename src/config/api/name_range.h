@@ -21,8 +21,7 @@ struct NameRange {
 
 Result<NameRange> make_name_range(const std::string& name, std::uint64_t count);
 
-// Both return those that exist.
-std::vector<VolumeId> list_named_volumes(const Catalog& catalog, const NameRange& names);
+// Returns those that exist.
 std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target);
 
 }  // namespace catena::config

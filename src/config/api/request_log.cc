@@ -98,6 +98,17 @@ AdminOperation RequestLog::start_attempt(const admin::Request& request,
   };
 }
 
+std::optional<AdminResult> RequestLog::find_result(const admin::Request& request) const {
+  const auto entry = entries_.find(make_request_id(request));
+  return entry == entries_.end() ? std::nullopt : entry->second.result;
+}
+
+void RequestLog::record_result(const admin::Request& request, const AdminResult& result) {
+  if (!request.idempotency_key().empty()) {
+    finish_attempt(make_request_id(request), result, /*has_earlier_effect=*/true);
+  }
+}
+
 AdminOperation RequestLog::start_operation(const admin::Request& request,
                                            const SharedProgress& progress,
                                            const ChangeStarter& start_change) {

@@ -27,6 +27,10 @@ class RequestLog {
   // earlier attempt has a final result or still runs, and the request passes check_expected_id.
   AdminOperation start_attempt(const admin::Request& request, ChangeStarter start_change);
 
+  // For a rebuild, which runs while no other change can.
+  [[nodiscard]] std::optional<AdminResult> find_result(const admin::Request& request) const;
+  void record_result(const admin::Request& request, const AdminResult& result);
+
  private:
   struct Entry {
     SharedProgress progress;  // Null once there is a result.

@@ -47,11 +47,39 @@ bool has_lost_all_replicas(const ChainTable& chains, const VolumeState& volume) 
          !may_have_moved(chains, volume);
 }
 
+// They are deleted from the last to the first.
+struct Targets {
+  std::vector<VolumeId> ids;
+  std::vector<std::uint64_t> name_counts;  // For each, the number of names from its own on.
+};
+
+// Skips missing names. Of those that an earlier attempt has finished, it keeps only hidden volumes,
+// which still have to release them: any other volume has got its name since.
+Targets list_targets(const Catalog& catalog, const NameRange& names,
+                     const RequestProgress& progress) {
+  Targets targets;
+  for (std::uint64_t index = 0; index < names.get_size(); ++index) {
+    const std::uint64_t name_count = names.get_size() - index;
+    const bool is_finished =
+        progress.has_effect() || name_count <= progress.get_state().finished_name_count();
+    if (const auto named = catalog.get_volume_names().find(names.get_name(index));
+        named != catalog.get_volume_names().end() &&
+        (!is_finished || catalog.get_volume(named->second).volume().spec().is_hidden())) {
+      targets.ids.push_back(named->second);
+      targets.name_counts.push_back(name_count);
+    }
+  }
+  return targets;
+}
+
 class VolumeDeletion {
  public:
-  VolumeDeletion(const AdminContext& context, std::vector<VolumeId> ids, bool is_forced,
+  VolumeDeletion(const AdminContext& context, Targets targets, bool is_forced,
                  SharedProgress progress)
-      : context_(context), ids_(std::move(ids)), progress_(std::move(progress)) {
+      : context_(context),
+        ids_(std::move(targets.ids)),
+        name_counts_(std::move(targets.name_counts)),
+        progress_(std::move(progress)) {
     if (!is_forced) {
       guard_.emplace(context, ids_);
     }
@@ -83,8 +111,8 @@ class VolumeDeletion {
     if (!hidden_ids_.empty() || !ids_.empty()) {
       return std::nullopt;
     }
-    admin::Response response;
-    response.mutable_deleted()->set_deleted_count(volume_count_);
+    admin::Response response = progress_->get_state().response();
+    response.mutable_deleted();
     return response;
   }
 
@@ -103,8 +131,7 @@ class VolumeDeletion {
         CATENA_RETURN_IF_ERROR(guard_ ? guard_->check_volume(volume->id) : Status());
         delete_volume(*volume);
       }
-      last_id_ = ids_.back();
-      hidden_ids_.push_back(last_id_);
+      hidden_ids_.push_back(ids_.back());
     }
     return {};
   }
@@ -122,20 +149,26 @@ class VolumeDeletion {
   }
 
   void record_progress() {
-    if (last_id_ != 0 && volume_count_ == 1) {
-      progress_->record_effect(last_id_);
-    } else if (last_id_ != 0) {
-      progress_->change_state([](auto& state) { state.set_has_partial_effect(true); });
+    if (progress_->has_effect() || ids_.size() == name_counts_.size()) {
+      return;
     }
+    progress_->change_state([this](proto::RequestProgress& state) {
+      state.set_has_effect(ids_.empty());
+      state.set_has_partial_effect(true);
+      state.set_finished_name_count(
+          std::max(state.finished_name_count(), name_counts_[ids_.size()]));
+      state.mutable_response()->mutable_deleted()->set_deleted_count(
+          earlier_count_ + name_counts_.size() - ids_.size());
+    });
   }
 
   const AdminContext& context_;
   const ZoneView& zone_ = context_.zone;
-  std::vector<VolumeId> ids_;  // Not deleted yet.
-  std::size_t volume_count_ = ids_.size();
+  std::vector<VolumeId> ids_;               // Not deleted yet.
+  std::vector<std::uint64_t> name_counts_;  // Of all targets.
   SharedProgress progress_;
+  std::uint64_t earlier_count_ = progress_->get_state().response().deleted().deleted_count();
   std::optional<ClientGuard> guard_;
-  VolumeId last_id_ = 0;
   std::vector<VolumeId> hidden_ids_;  // They keep their names until their members know.
   TimePoint start_time_ = zone_.get_time();
 };
@@ -146,24 +179,23 @@ Result<AdminOperation> start_volume_deletion(const AdminContext& context,
                                              const admin::DeleteVolumeRequest& request,
                                              const SharedProgress& progress) {
   const ZoneView& zone = context.zone;
-  if (progress->has_effect()) {
-    return VolumeDeletion(context, {progress->get_volume_id()}, /*is_forced=*/true, progress);
-  }
   CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
+  Targets targets = list_targets(context.catalog, names, *progress);
+  if (progress->has_effect()) {
+    return VolumeDeletion(context, std::move(targets), /*is_forced=*/true, progress);
+  }
   if (!request.force() && zone.catalog.term > 1 &&
       zone.get_time() - zone.catalog.start_time < kGatewayDiscoveryTime) {
     return make_error(ErrorCode::kUnavailable, "{} does not know yet which volumes are attached",
                       zone.options.self);
   }
-  // Missing names are skipped, so that an interrupted request can be repeated.
-  std::vector<VolumeId> ids = list_named_volumes(context.catalog, names);
-  if (ids.empty() && !progress->may_have_effect()) {
+  if (targets.ids.empty() && !progress->may_have_effect()) {
     return std::unexpected(find_named_volume(zone.chains, names.get_name(0)).error());
   }
-  for (const VolumeId id : ids) {
+  for (const VolumeId id : targets.ids) {
     CATENA_RETURN_IF_ERROR(check_unprotected(context.catalog.get_volume(id).volume().spec()));
   }
-  return VolumeDeletion(context, std::move(ids), request.force(), progress);
+  return VolumeDeletion(context, std::move(targets), request.force(), progress);
 }
 
 }  // namespace catena::config

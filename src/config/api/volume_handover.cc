@@ -7,8 +7,9 @@
 namespace catena::config {
 namespace {
 
-// Reads the version of the chain's owner table, commits it, and sends it to the gateway. However
-// late or often the gateway gets the handover, it then passes no later owner or attachment.
+// Reads the gateway's newest client and the version of the chain's owner table, commits both, and
+// sends them to the gateway. However late or often the gateway gets the handover, it then reaches
+// no other client, and passes no later owner or attachment.
 class VolumeHandover {
  public:
   VolumeHandover(const AdminContext& context, const VolumeState& volume, NodeId gateway,
@@ -37,19 +38,29 @@ class VolumeHandover {
       const std::string message = fmt::format(
           "{1} or the chain of volume {0} does not answer; see `catena volume explain {0}`", name_,
           gateway_);
-      return reply_ ? make_error(ErrorCode::kOutcomeUnknown, "{}", message)
-                    : make_refusal(ErrorCode::kFailedPrecondition, message);
+      return reply_ && client_id_ ? make_error(ErrorCode::kOutcomeUnknown, "{}", message)
+                                  : make_refusal(ErrorCode::kFailedPrecondition, message);
     }
-    if (!progress_->get_state().has_owner_version()) {
+    if (!client_id_) {
+      reply_ = reply_ ? reply_ : send_request(/*is_query=*/true);
+    } else if (!progress_->get_state().has_owner_version()) {
       CATENA_RETURN_IF_ERROR(read_owner_version());
     } else if (!reply_ && *is_version_committed_) {
-      reply_ =
-          context_.handovers.send_request(gateway_, id_, progress_->get_state().owner_version());
+      reply_ = send_request(/*is_query=*/false);
     }
     return std::nullopt;
   }
 
  private:
+  std::shared_ptr<const HandoverRequests::Reply> send_request(bool is_query) {
+    proto::Handover request;
+    request.set_volume_id(id_);
+    request.set_is_query(is_query);
+    request.set_client_id(client_id_.value_or(0));
+    request.set_owner_version(progress_->get_state().owner_version());
+    return context_.handovers.send_request(gateway_, std::move(request));
+  }
+
   Status read_owner_version() {
     if (!query_) {
       query_ = context_.snapshots.start_job(id_, [](const auto&) { return TableJobs::Plan(); });
@@ -59,14 +70,20 @@ class VolumeHandover {
     }
     const auto query = std::exchange(query_, nullptr);
     CATENA_RETURN_IF_ERROR(query->result.value());
-    progress_->change_state(
-        [&](auto& state) { state.set_owner_version(query->report.owner_version()); });
+    progress_->change_state([&](proto::RequestProgress& state) {
+      state.set_owner_version(query->report.owner_version());
+      state.set_client_id(client_id_.value_or(0));
+    });
     is_version_committed_ = std::make_shared<bool>(false);
     context_.catalog.call_after_commit([flag = is_version_committed_] { *flag = true; });
     return {};
   }
 
   std::optional<AdminResult> handle_reply(const proto::Handover& reply) {
+    if (reply.error().empty() && reply.is_query()) {
+      client_id_ = reply.client_id();
+      return std::nullopt;
+    }
     if (reply.error().empty()) {
       admin::Response response;
       response.mutable_handover()->set_client(reply.client());
@@ -100,6 +117,11 @@ class VolumeHandover {
   NodeId gateway_;
   SharedProgress progress_;
   bool has_earlier_attempt_ = progress_->may_have_effect();
+  // A gateway of format 3 would take the query for a handover, so it gets 0.
+  std::optional<std::uint32_t> client_id_ =
+      has_earlier_attempt_ || !zone_.catalog.is_format_4_enabled()
+          ? std::optional(progress_->get_state().client_id())
+          : std::nullopt;
   TimePoint start_time_ = zone_.get_time();
   std::shared_ptr<const TableJobs::Job> query_;
   std::shared_ptr<bool> is_version_committed_ = std::make_shared<bool>(true);

@@ -149,6 +149,19 @@ void update_record(ChainTable& chains, const VolumeState& volume) {
   });
 }
 
+// A client that reconnected before the growth would get the old size.
+void apply_pending_reconnect(ChainTable& chains, const VolumeState& volume) {
+  if (volume.record.pending_reconnect_sequence() == 0 || volume.record.pending_size_bytes() != 0) {
+    return;
+  }
+  chains.change_volume(volume, VolumeWrite::kForMembers, [](proto::VolumeRecord& record) {
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+    spec.set_reconnect_sequence(
+        std::max(record.pending_reconnect_sequence(), spec.reconnect_sequence() + 1));
+    record.clear_pending_reconnect_sequence();
+  });
+}
+
 bool needs_activation(const ChainTable& chains, const VolumeState& volume,
                       const proto::Member& member) {
   const MemberState state = get_member_state(chains, volume, member);
@@ -284,6 +297,7 @@ void evaluate_chain(ChainTable& chains, VolumeState& volume) {
   }
   if (!volume.change && volume.record.volume().epoch() != 0) {
     update_record(chains, volume);
+    apply_pending_reconnect(chains, volume);
   }
   if (std::optional<Blocker> blocker = find_rebuild_blocker(chains, volume)) {
     chains.blockers[volume.id] = *std::move(blocker);

@@ -5,16 +5,13 @@
 namespace catena::config {
 
 std::shared_ptr<const HandoverRequests::Reply> HandoverRequests::send_request(
-    NodeId gateway, VolumeId volume, std::uint64_t owner_version) {
+    NodeId gateway, proto::Handover request) {
   std::erase_if(replies_, [](const auto& entry) { return entry.second.expired(); });
-  const std::optional<NodeId> shard = directory_.find_client_shard(gateway, volume);
+  const std::optional<NodeId> shard = directory_.find_client_shard(gateway, request.volume_id());
   if (!shard) {
     return nullptr;
   }
-  proto::Handover request;
   request.set_request_id(loop_.get_random());
-  request.set_volume_id(volume);
-  request.set_owner_version(owner_version);
   send_protobuf(transport_, *shard, Lane::kBulk, MessageType::kHandover, request);
   const auto reply = std::make_shared<Reply>();
   replies_[request.request_id()] = reply;

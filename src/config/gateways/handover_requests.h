@@ -17,9 +17,8 @@ class HandoverRequests {
       : loop_(loop), transport_(transport), directory_(directory) {}
 
   // Returns where the reply will be stored. Returns null, and sends nothing, if `gateway` has
-  // reported no client of `volume`.
-  std::shared_ptr<const Reply> send_request(NodeId gateway, VolumeId volume,
-                                            std::uint64_t owner_version);
+  // reported no client of the volume.
+  std::shared_ptr<const Reply> send_request(NodeId gateway, proto::Handover request);
   void handle_reply(const proto::Handover& reply);
 
  private:

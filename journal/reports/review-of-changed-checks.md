@@ -296,3 +296,48 @@ The tester changed six checks of the audit after they had failed. The lead, anot
 | `77b38c7f` | Two scenarios send `Catena-Expected-Id`, without which they could not follow a rebuild | No assertion or limit has changed. |
 | `14267fcc` | The token scenario runs `config restore` before it uses a token that follows a rebuild | No assertion has changed. The docs say that a rebuild from empty disks has no quotas. |
 | `7f71c3f4` | A volume family ends its NBD client before an NVMe export writes | No assertion has changed. The `EPERM` that it had got is documented. |
+
+## Changes from `c01738a9` to version 0.4.0
+
+The reviewer, a model that wrote none of them, read each change of an existing test, simulator check, Spin model, mutation and drill up to `42c068e2`,
+and built nothing. `2c367e9e` had imported the independent testers' reproductions with only their shared functions renamed.
+
+The reviewer ran the originals of the 22 deleted and 13 changed reproductions once, unchanged, with a program built during these changes. Of 77 cases, 72
+passed, including all of the deleted ones. The other five ended in a failed precondition, and are marked "original fails".
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `880ff804` | The two controls of `test_trimmed_volume_never_heals.py` trim 10,000 blocks instead of 80,000, and 16,000 since `336c8869` | **Looser**, and the original fails with `ENOSPC`. It follows a lower limit of the product. The cases that reach the limit are unchanged. |
+| `880ff804` | The control of `test_trims_of_one_clone_block_other_volumes.py` trims 50,000 blocks instead of 300,000 | Was needlessly looser. `336c8869` restores it. |
+| `5710d418` | `test_forced_rebuild_after_disk_loss.py` follows the advice to confirm with `--accept-loss` | **Looser** with a lost disk, where the original fails: the volume waits for the operator. The assertions on its data are unchanged. The control had the same excuse until `ad3ada2a`. |
+| `5710d418` | `test_forced_rebuild_recreates_volume.py` waits on the status instead of `volume show` | As strict. The original fails because the volume is now absent until the second rebuild. |
+| `fbcb71af` | `test_skip_discards_the_current_replica.py` salvages the preserved replica | Stricter: the write must return. The original fails because it waits for health beside that replica. |
+| `fbcb71af` | The simulator accepts each possible loss while it waits for healing | **Looser.** Since `ad3ada2a` that needs an earlier skip, removal, confirmation or erased disk, but of any server at any time of the run. A false possible loss after one of those passes. The loss of an acknowledged write does not. |
+| `56ccd71f` | The test of stores that 0.3.0 has failed requires three copies only after the snapshot's deletion | **Looser than its draft**, and changed after a failure whose cause is not proven. |
+| `07aa4d3b`, `adde6bcb` | In `ownership.pml`, a handover outlasts the first write of an earlier client | **Looser**, with the rule: an earlier third client can pass for a migration's source. Its author reports that all 20 mistakes are still found. |
+| `49a7b3a2` | The gateway's fixture and the simulator use format 4 | **Narrower.** Seeds start in format 2 or 4, so mainly the upgrade tests on real processes cover a zone in format 3. |
+| `e6fcd366` | The wait for the format after an upgrade accepts 3 or more | Was looser. `1b6d3301` requires the current one. |
+| `e6fcd366` | The archive of format 3 comes from the release, and the upgrade tests run from two releases | Stricter. |
+| `9efc2765` | Scripted tests replace six slow reproductions of the gateway | Three were narrower. `ef9200d0` restores the isolated head, and checks a real controller's limits. No test runs Linux against a held or limited NVMe volume any more. |
+| `7b2e46ed`, `2b1fe73f` | Scripted tests replace four reproductions of clones | That of the export was narrower until `e624832c`. That of the revert passed without its fix until `cc43e349`, which its author found. That of deleted clones checks the cause, not another volume's read. |
+| `ce18325f` | Unit tests replace three reproductions of the store | The forecast's covered one of two causes until `336c8869`. The merge's bounds the replayed entries instead of the memory. |
+| `28ba4242`, `09daaead` | Scripted tests replace nine reproductions of exclusions, reverts and a salvage | As strict or stricter. That of the held-down server checks the plan instead of the stall's duration. |
+| `28ba4242` | A repeated deletion succeeds after its name was reused, and several tests expect `pending` or `outcome_unknown` | As strict: the newer volume must still survive, and each test expects one code. |
+| `2b1fe73f` | The test of a host's budget uses 16 MiB/s and one host | Stricter. Its draft had passed without the fix, and is kept beside it. |
+| `2b1fe73f`, `ada181d0`, `4eea4784`, `12bffea6` | Tests expect a clone's exact lost range, a deleted parent's hidden name, an incomplete file instead of an error, and a probe before a read-only refusal | As strict for the new behavior. |
+| `7f223391` | The race of a revocation with a write is a deterministic expected failure | Stricter. |
+| `32d0e2a3`, `fcc8633d`, `454be1d8` | Seeds draw discards, and two more phases | Stricter, but each seed now has another history. |
+| `aadb2841` | The tests and probes of the resident map are removed with it | As strict. |
+| `ef9200d0` | `test_abandoned_creation.py` has a `failure_timeout` of 30 s instead of its draft's 10 s | As strict: only its setup needs it. Its author reports that it had not failed. |
+| `f3c37494` | Two mutations move to the storage server's tests | As strict for the mistake. The cluster's scripted tests miss both. |
+| `9f9cf369` | `ServersThatFirstStartOnBlankDisksStayMissed` confirms with `--accept-loss` again, and `test_blank_start_deletes_parent.py` no longer reads the clone | **Looser than their drafts**, with the revert of `f5e31616`. The first still reads every write. The second checks only that the clone and its parent are listed. |
+| `11dab8fd` | The simulator's operator takes a refusal as final, and the CLI's test uses another refusal | Stricter: the API's own answers are judged. |
+
+These promises of the manual became weaker:
+
+| Page | Change |
+|---|---|
+| `disk-format.md` | One volume gets about a sixth of the scattered trims above a snapshot or parent that 0.3.0 admitted, plus a share for its data. |
+| `nbd.md` | A handover outlasts an earlier client's write. Two writes that the gateway first sees within 10 ms have no order. Behind a proxy, a write that is abandoned and not resent can follow a new connection's first. |
+| `guarantees.md` | The undetectable loss after a rebuild includes an unforced one with two lost disks, and is narrower for a forced one. Damage to every member after the last read can outlast a former copy. |
+| `architecture.md` | I6 excepts two small transfers, and I7 certain chain changes. These are corrections of the manual, in a commit without code. |

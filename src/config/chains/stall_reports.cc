@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kMaxLinkDelay = 1min;
 constexpr Duration kAvoidanceDuration = 3s;
+constexpr Duration kMaxAvoidanceDuration = 24s;
 constexpr Duration kStallEvaluationInterval = 200ms;
 constexpr double kRepeatedEvaluationsPerSecond = 5000;
 // A gateway repeats a report of a shorter stall, even while the leader has a backlog.
@@ -20,6 +21,24 @@ constexpr double kEarlyReportBurst = 2048;
 
 Duration get_stall_duration(const proto::StalledVolume& report) {
   return Duration(std::min<std::uint64_t>(report.stalled_ns(), Duration(24h).count()));
+}
+
+void set_avoidance(const ChainTable& chains, VolumeState& volume, NodeId server,
+                   Duration duration) {
+  std::erase_if(volume.avoided_servers,
+                [&](const AvoidedServer& avoided) { return avoided.server == server; });
+  volume.avoided_servers.push_back({server, chains.get_time() + duration, duration});
+}
+
+// A heartbeat can show space that other chains take before the write gets it, so the volume would
+// alternate among such servers. The duration doubles each time that one fails it again.
+Duration get_space_avoidance(const VolumeState& volume, NodeId server, TimePoint now) {
+  const auto last = std::ranges::find(volume.avoided_servers, server, &AvoidedServer::server);
+  if (last == volume.avoided_servers.end() || now > last->end_time + kMaxAvoidanceDuration) {
+    return kAvoidanceDuration;
+  }
+  return now < last->end_time ? last->duration
+                              : std::min(2 * last->duration, kMaxAvoidanceDuration);
 }
 
 }  // namespace
@@ -103,7 +122,7 @@ void StallReports::handle_report(NodeId reporter, VolumeState& volume,
   if (report.is_out_of_space() && is_from_member) {
     count_probe("config.member_out_of_space");
     stall.demand.write_bytes = report.write_bytes();
-    avoid_server(chains_, volume, reporter);
+    set_avoidance(chains_, volume, reporter, get_space_avoidance(volume, reporter, now));
   }
   if ((!volume.change || volume.change->is_delegated) && now >= stall.evaluation_time &&
       admit_evaluation(volume, now)) {
@@ -139,9 +158,7 @@ void StallReports::report_links(NodeId reporter, const VolumeState& volume,
 }
 
 void avoid_server(const ChainTable& chains, VolumeState& volume, NodeId server) {
-  std::erase_if(volume.avoided_servers,
-                [&](const AvoidedServer& avoided) { return avoided.server == server; });
-  volume.avoided_servers.push_back({server, chains.get_time() + kAvoidanceDuration});
+  set_avoidance(chains, volume, server, kAvoidanceDuration);
 }
 
 }  // namespace catena::config

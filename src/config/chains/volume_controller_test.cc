@@ -158,6 +158,19 @@ TEST_F(VolumeControllerTest, IdleSealedChainResumesWithoutAPartialMemberThatHasR
   expect_proposed_members(0, 2);
 }
 
+TEST_F(VolumeControllerTest, ServerThatRunsOutOfSpaceAgainIsAvoidedForLonger) {
+  for (const Duration expected_duration : {3s, 6s, 12s, 24s, 24s}) {
+    report_stall(get_member(1));
+    report_stall(get_member(1));  // A repeated report is no further failure.
+    TimePoint& end_time = volume_.avoided_servers.at(0).end_time;
+    EXPECT_EQ(end_time - chains_.get_time(), expected_duration);
+    end_time = chains_.get_time();
+  }
+  volume_.avoided_servers.at(0).end_time -= 25s;
+  report_stall(get_member(1));
+  EXPECT_EQ(volume_.avoided_servers.at(0).end_time - chains_.get_time(), 3s);
+}
+
 TEST_F(VolumeControllerTest, MemberShortOfSpaceStaysWhenTheOtherIsUnreachable) {
   fill_partial_member(1, 90);
   leader_.health.handle_connection_closed(get_member(2));

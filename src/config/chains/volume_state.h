@@ -76,6 +76,7 @@ struct Stall {
 struct AvoidedServer {
   NodeId server = NodeId::kNone;
   TimePoint end_time;
+  Duration duration{};
 };
 
 enum class VolumePriority : std::uint8_t { kChanging, kStalled, kBackground, kNotQueued };

@@ -16,6 +16,7 @@ The problem, each option with its numbers, and the choice.
 - [backfill-congestion](design/backfill-congestion.md): Backfill on a congested network
 - [backfill-streaming](design/backfill-streaming.md): Backfill without a round trip per batch
 - [backlog-drain](design/backlog-drain.md): Draining the backlog after a stall
+- [backup-chains](design/backup-chains.md): How an increment knows its base
 - [block-checksum](design/block-checksum.md): A block checksum that guest data cannot cancel
 - [bootstrap](design/bootstrap.md): An empty metadata store waits for a command
 - [build-and-test-times](design/build-and-test-times.md): Build and test times
@@ -78,6 +79,7 @@ The problem, each option with its numbers, and the choice.
 - [recovery-pacing](design/recovery-pacing.md): Pacing rejoins and resumed volumes
 - [recovery-scheduler](design/recovery-scheduler.md): Structure of the recovery scheduler, placement and the heal deadline
 - [rejoin-cost](design/rejoin-cost.md): What a rejoin costs, and how fast rejoins start
+- [release-after-0.3.0](design/release-after-0.3.0.md): Which commit is 0.3.0
 - [resident-map](design/resident-map.md): Reads without a map page
 - [server-skip](design/server-skip.md): Resuming after a power loss without the missing servers
 - [short-change](design/short-change.md): From a verdict to resumed I/O
@@ -112,6 +114,7 @@ Measurements and reviews of the whole system.
 - [assumptions-review](reports/assumptions-review.md): Review of the assumptions about other software
 - [baseline](reports/baseline.md): Baseline
 - [caveats-review](reports/caveats-review.md): Review of the documented caveats
+- [cost-of-the-fixes-of-0.4.0](reports/cost-of-the-fixes-of-0.4.0.md): What the first fixes of 0.4.0 cost together
 - [cost-of-the-fixes](reports/cost-of-the-fixes.md): What the fixes of 0.2.1 cost on the I/O path
 - [damage-with-snapshots-and-clones](reports/damage-with-snapshots-and-clones.md): The simulator's damage and full-disk phases with snapshots and clones
 - [data-path-table](reports/data-path-table.md): One request, one volume and one server
@@ -141,6 +144,8 @@ The symptom, the cause and the fix, or why there is none yet.
 - [abandoned-backlog](bugs/abandoned-backlog.md): An abandoned write replaced an acknowledged one
 - [abandoned-replica-at-the-gap-limit](bugs/abandoned-replica-at-the-gap-limit.md): A replica of an abandoned change kept the only spare server out of its chain
 - [abandoned-work](bugs/abandoned-work.md): The faults of abandoned work
+- [abandoned-write-beside-open-connection](bugs/abandoned-write-beside-open-connection.md): An abandoned write followed a later one of an open connection
+- [access-that-was-only-documented](bugs/access-that-was-only-documented.md): Four kinds of access that the manual only warned of
 - [added-server-in-every-chain](bugs/added-server-in-every-chain.md): An added server was in every new chain
 - [advice-for-unreadable-holder](bugs/advice-for-unreadable-holder.md): `volume explain` advised removing the last holder of a block
 - [anonymous-reader](bugs/anonymous-reader.md): A TLS reader made the next machine of its host start fenced
@@ -150,6 +155,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [attach-fenced-its-client](bugs/attach-fenced-its-client.md): `volume attach` fenced the only client of the gateway that it named
 - [attach-missed-client](bugs/attach-missed-client.md): `volume attach` missed a client that connected in a partition
 - [attach-selected-lost-client](bugs/attach-selected-lost-client.md): `volume attach` selected a remote client that no longer existed
+- [backfill-from-a-discarded-state](bugs/backfill-from-a-discarded-state.md): A replica that was backfilled from a discarded state passed as merely behind
 - [backlog-starvation](bugs/backlog-starvation.md): A connection's first write waited for as long as a sibling read
 - [blank-etcd-member-asks-itself](bugs/blank-etcd-member-asks-itself.md): A blank etcd member blamed its own address
 - [blocked-beside-free-space](bugs/blocked-beside-free-space.md): A volume stayed at two copies in a zone that was 69% full
@@ -159,34 +165,50 @@ The symptom, the cause and the fix, or why there is none yet.
 - [certificate-key-reuse](bugs/certificate-key-reuse.md): Two identities got one private key
 - [chance-delays](bugs/chance-delays.md): Chance delays dropped healthy servers
 - [changing-import-source](bugs/changing-import-source.md): An import accepted a source that changed
+- [cinder-cleanup-deleted-next-attempt](bugs/cinder-cleanup-deleted-next-attempt.md): The cleanup of a failed creation deleted an available volume
+- [cinder-connections-shared-an-export](bugs/cinder-connections-shared-an-export.md): Connections of one host inherited or ended each other's export
+- [cinder-disagreed-after-stall](bugs/cinder-disagreed-after-stall.md): Cinder recorded a failure for a change that took effect
+- [cinder-sparse-copy](bugs/cinder-sparse-copy.md): The driver allowed a sparse copy through encryption
+- [clone-depth-counts-flattened-ancestors](bugs/clone-depth-counts-flattened-ancestors.md): A clone with 2 ancestors was refused as having 10
+- [clone-described-without-its-parent](bugs/clone-described-without-its-parent.md): A clone was described without looking at its parent
 - [close-after-disconnect](bugs/close-after-disconnect.md): Requests before `NBD_CMD_DISC` were dropped
 - [cold-zone](bugs/cold-zone.md): The first seconds of a drill on one machine were slow
+- [command-outcome](bugs/command-outcome.md): A command's answer and its effect differed
 - [commits-during-a-checkpoint](bugs/commits-during-a-checkpoint.md): The log in etcd exceeded its bound after a slow checkpoint
 - [concurrent-exports](bugs/concurrent-exports.md): Two exports to one path both succeeded
 - [confirmation-without-resumption](bugs/confirmation-without-resumption.md): `volume confirm` said that a volume resumes while it still waited
 - [cookie-base](bugs/cookie-base.md): An older remote TLS client overwrote the current writer
+- [copies-of-the-log-were-one-way](bugs/copies-of-the-log-were-one-way.md): The leader's notes about a log did not follow it backwards
 - [copy-during-read-errors](bugs/copy-during-read-errors.md): Read errors during a drain destroyed intact data
 - [corrupt-migrated-guest](bugs/corrupt-migrated-guest.md): A migrated guest saw wrong data, and another hung
 - [crash-loop](bugs/crash-loop.md): Servers in a crash loop were never replaced
 - [credentials-at-start](bugs/credentials-at-start.md): A gateway refused valid credentials just after its start
 - [credentials-lost-with-etcd](bugs/credentials-lost-with-etcd.md): After a loss of etcd, TLS guests waited while the status was OK
 - [credit-starvation](bugs/credit-starvation.md): Lightly written volumes kept all credit
+- [daemon-returned-as-new-client](bugs/daemon-returned-as-new-client.md): An outdated daemon or worker returned as a new client
 - [damage-in-joined-range](bugs/damage-in-joined-range.md): New damage inside a joined range counted as already asked for
 - [damaged-replica-filled-the-spare-server](bugs/damaged-replica-filled-the-spare-server.md): A former copy with lost map pages kept its volume at two copies
 - [damaged-uncommitted-record](bugs/damaged-uncommitted-record.md): Bit flips that shortened two logs
+- [dashboard-hides-the-worst-volume](bugs/dashboard-hides-the-worst-volume.md): The dashboard hid the worst volume, and compared a rate with the wrong budget
 - [deadline-in-maintenance](bugs/deadline-in-maintenance.md): Maintenance missed a deadline
+- [deadline-of-volumes-that-await-the-operator](bugs/deadline-of-volumes-that-await-the-operator.md): `status` promised a heal for volumes that wait for the operator
 - [decreasing-usage-totals](bugs/decreasing-usage-totals.md): Billing totals decreased after a deletion
 - [delayed-connection](bugs/delayed-connection.md): A delayed connection outranked a later client, or started fenced
+- [delayed-delete-order](bugs/delayed-delete-order.md): A returning server deleted the only intact copy of a block
 - [delayed-handover](bugs/delayed-handover.md): A stopping server kept a chain for seconds
 - [delayed-lookup](bugs/delayed-lookup.md): A client whose lookup had waited overwrote a later one
 - [delete-order-after-abandoned-change](bugs/delete-order-after-abandoned-change.md): An abandoned chain change sent a delete order that damage had outdated
 - [delete-order-beside-two-copies](bugs/delete-order-beside-two-copies.md): A pending delete order ran after the chain had lost a copy
 - [delete-order-lost-in-rebuild](bugs/delete-order-lost-in-rebuild.md): A rebuild forgot the replica of a pending delete order
+- [deleted-export-blocked-deletion](bugs/deleted-export-blocked-deletion.md): A detached volume could not be deleted while its host was down
 - [deleted-name-records](bugs/deleted-name-records.md): Records of deleted names grow without a bound (open)
+- [deleted-snapshot-stays-readable](bugs/deleted-snapshot-stays-readable.md): A reader kept reading a deleted snapshot that had a clone
 - [deleted-volume-hid-its-name](bugs/deleted-volume-hid-its-name.md): A cached, deleted volume hid the next one of its name
 - [deletion-beyond-a-partition](bugs/deletion-beyond-a-partition.md): `volume delete` removed the disk of a VM beyond a partition
 - [departed-clients](bugs/departed-clients.md): The records of departed remote clients slowed a gateway thread
 - [differently-joined-damage](bugs/differently-joined-damage.md): A volume with over 32 lost ranges never got its third copy
+- [dirty-bitmap-on-the-wrong-thread](bugs/dirty-bitmap-on-the-wrong-thread.md): A dirty bitmap needed the config service
+- [discard-before-the-log-is-confirmed](bugs/discard-before-the-log-is-confirmed.md): A discard after a restart tore an acknowledged group
 - [disconnecting-reader](bugs/disconnecting-reader.md): A stopped reader blocked every later client of its volume
 - [divergent-etcd-member](bugs/divergent-etcd-member.md): One etcd member stayed divergent, and its replica led on it
 - [divergent-source-during-a-scan](bugs/divergent-source-during-a-scan.md): A repair took a discarded write from a replica that was being emptied
@@ -195,8 +217,10 @@ The symptom, the cause and the fix, or why there is none yet.
 - [drained-servers-blocked-restart](bugs/drained-servers-blocked-restart.md): Drained servers that were off kept a restarted zone closed
 - [duplicate-gateway](bugs/duplicate-gateway.md): Two gateways with one id displaced each other
 - [elections-postponed-recovery](bugs/elections-postponed-recovery.md): Elections postponed replacements and the scrub
+- [emptied-replica-in-one-seed](bugs/emptied-replica-in-one-seed.md): A replica was emptied without an order, in one seed
 - [empty-metadata-records](bugs/empty-metadata-records.md): etcd lost two kinds of record that were empty
 - [empty-name-prefix](bugs/empty-name-prefix.md): `volume delete "" --count 2` deleted the volumes 0 and 1
+- [ending-owner-held-readers](bugs/ending-owner-held-readers.md): An owner that never finished ending held every new reader
 - [endless-rejoin](bugs/endless-rejoin.md): A server that reached only the config service kept its volumes at two copies
 - [endless-temporary-members](bugs/endless-temporary-members.md): A volume at the reserve tried one temporary member after another
 - [enospc-after-a-pause-in-a-fast-fill](bugs/enospc-after-a-pause-in-a-fast-fill.md): A pause during a fast fill caused `ENOSPC` in a zone that was 85% full
@@ -205,8 +229,11 @@ The symptom, the cause and the fix, or why there is none yet.
 - [etcd-leader-loses-large-packets](bugs/etcd-leader-loses-large-packets.md): No change committed while the host of etcd's leader lost large packets
 - [evicted-attachment](bugs/evicted-attachment.md): `volume delete` missed a client whose session was evicted
 - [excluded-last-server](bugs/excluded-last-server.md): Writes waited 30 s beside a server with free space
+- [exclusion-sealed-healthy-chain](bugs/exclusion-sealed-healthy-chain.md): An outdated exclusion notice stopped a healthy chain
+- [exited-client-outdated-successor](bugs/exited-client-outdated-successor.md): The requests of an exited client outdated its successor
 - [export-from-other-cluster](bugs/export-from-other-cluster.md): An export returned another cluster's volume
 - [export-of-resized-volume](bugs/export-of-resized-volume.md): An export held half of a resized volume
+- [export-to-a-dash](bugs/export-to-a-dash.md): `snapshot export v@s - | gzip` saved one line of text
 - [export-to-full-target](bugs/export-to-full-target.md): An export to a full file system replaced the backup with zeroes
 - [export-with-transient-writer](bugs/export-with-transient-writer.md): An export held a state that never existed
 - [export-without-reachable-member](bugs/export-without-reachable-member.md): `volume export` fails while the leader hears no member (open)
@@ -215,24 +242,38 @@ The symptom, the cause and the fix, or why there is none yet.
 - [failed-link-during-delegated-change](bugs/failed-link-during-delegated-change.md): A failed link stalled reads for 20 s, and evicted a healthy server
 - [false-data-loss-report](bugs/false-data-loss-report.md): `status` reported intact blocks as lost
 - [false-loss-after-a-rebuild](bugs/false-loss-after-a-rebuild.md): The first change after a rebuild reported a loss that had not happened
+- [false-loss-from-merged-rollbacks](bugs/false-loss-from-merged-rollbacks.md): A merged rollback was taken for evidence of a loss
 - [faulty-source-blamed-joiners](bugs/faulty-source-blamed-joiners.md): Draining a cut-off server held down the healthy ones
 - [fence-across-rollback](bugs/fence-across-rollback.md): A rollback that removed a fence
 - [fence-of-a-missing-gateway](bugs/fence-of-a-missing-gateway.md): A fence that only a missing gateway knew
+- [flattenings-kept-their-bandwidth](bugs/flattenings-kept-their-bandwidth.md): Flattenings stopped each other, and filled the reserve
+- [flush-after-lost-writes](bugs/flush-after-lost-writes.md): A flush succeeded after the client's writes were gone
+- [forced-export-of-a-written-volume](bugs/forced-export-of-a-written-volume.md): Replacing a backup accepted a volume that was being written
+- [forecast-ignores-snapshots](bugs/forecast-ignores-snapshots.md): Overwrites above a snapshot were missing from the space forecast
 - [forgotten-revocation](bugs/forgotten-revocation.md): A rebuild let a revoked credential be resumed
 - [forgotten-start-id](bugs/forgotten-start-id.md): After 4,096 killed remote clients, the oldest returned as the newest
 - [format-1-session](bugs/format-1-session.md): A reader removed a fence of version 0.1.0
 - [former-config-host-with-blank-disk](bugs/former-config-host-with-blank-disk.md): The former host of a config replica evicted its successor
 - [former-copy-deleted-unverified](bugs/former-copy-deleted-unverified.md): A former copy was deleted beside members that nobody had read
+- [former-name-opened-renamed-volume](bugs/former-name-opened-renamed-volume.md): A former name opened the renamed volume
+- [fsck-omitted-findings](bugs/fsck-omitted-findings.md): `fsck` passed a destroyed block 0, and lost its report to one bad store
+- [full-member-with-a-late-status](bugs/full-member-with-a-late-status.md): The last step of a move recorded a full member as partial
 - [full-stores](bugs/full-stores.md): A brief fault on full stores
+- [gap-in-an-overload](bugs/gap-in-an-overload.md): An overload was taken for a mass outage
 - [gap-limit-on-a-new-disk](bugs/gap-limit-on-a-new-disk.md): A new copy went again and again to a server that refused it
 - [gap-limit](bugs/gap-limit.md): A replica forgot writes beyond 64 gaps
 - [gateway-lost-in-rebuild](bugs/gateway-lost-in-rebuild.md): After a rebuild, `status` missed a gateway that was down
 - [gateway-restart-before-verification](bugs/gateway-restart-before-verification.md): An export failed if the gateway restarted just before its verification
 - [gateway-waits-after-a-slow-start](bugs/gateway-waits-after-a-slow-start.md): A gateway did not reach the first leader for seconds
+- [guard-on-last-report](bugs/guard-on-last-report.md): An unforced deletion trusted the leader's last report
 - [half-open-connection](bugs/half-open-connection.md): A reset of one end of a TLS connection changed who may write
+- [handover-lapsed](bugs/handover-lapsed.md): A handover did not let the next write through
 - [head-restart-in-partition](bugs/head-restart-in-partition.md): The newest client was fenced after its head had restarted
+- [healthy-end-of-failed-link](bugs/healthy-end-of-failed-link.md): The healthy end of a failed link was evicted
+- [held-down-last-resort](bugs/held-down-last-resort.md): A write waited beside a server that was held down
 - [held-down-partial-replica](bugs/held-down-partial-replica.md): A held-down server's partial replica was deleted before its replacement
 - [hidden-processes](bugs/hidden-processes.md): Open: what a gateway cannot learn about a hidden process
+- [hole-during-a-revert](bugs/hole-during-a-revert.md): A clone's block status reported a hole during a revert
 - [host-shutdown-order](bugs/host-shutdown-order.md): A host's shutdown lost its guests' unflushed data
 - [http-client-without-descriptors](bugs/http-client-without-descriptors.md): A config follower without file descriptors aborted when it campaigned
 - [hung-background-reads](bugs/hung-background-reads.md): A disk whose reads hung counted as a copy
@@ -241,9 +282,12 @@ The symptom, the cause and the fix, or why there is none yet.
 - [hung-reads](bugs/hung-reads.md): A head whose reads hung was never dropped
 - [idle-client-of-the-first-release](bugs/idle-client-of-the-first-release.md): A fenced VM of 0.1.0 that idles through the upgrade can write again
 - [idle-connection-probes](bugs/idle-connection-probes.md): A gateway probed all idle connections at once
+- [idle-export-kept-old-size](bugs/idle-export-kept-old-size.md): An idle NVMe host on a cut-off gateway never learned of a resize
+- [idle-gateway-is-critical](bugs/idle-gateway-is-critical.md): A stopped gateway without clients made the status critical
 - [import-cleanup](bugs/import-cleanup.md): A failed or terminated import left its volume
 - [import-under-reserved-name](bugs/import-under-reserved-name.md): An import discarded its whole copy and named a false cause
 - [import-with-qemu-warning](bugs/import-with-qemu-warning.md): A warning of qemu-img failed the import of an intact image
+- [increment-on-a-wrong-base](bugs/increment-on-a-wrong-base.md): Backups that exited with 0 and did not restore
 - [indistinguishable-clients](bugs/indistinguishable-clients.md): Open: clients that the gateway cannot tell apart
 - [init-node-identity](bugs/init-node-identity.md): `catena init` renumbered servers, reused an id and assigned a port in use
 - [init-permuted-config-ids](bugs/init-permuted-config-ids.md): One `init` with wrong host names renumbered the config replicas
@@ -252,23 +296,29 @@ The symptom, the cause and the fix, or why there is none yet.
 - [interrupted-etcd-founding](bugs/interrupted-etcd-founding.md): etcd members that were killed during the founding never formed a cluster
 - [interrupted-open](bugs/interrupted-open.md): A chain change between two session records let an older client overwrite a newer one
 - [interrupted-repair](bugs/interrupted-repair.md): An interrupted repair left its sources marked as asked
+- [invalid-nqn](bugs/invalid-nqn.md): One NQN cut a gateway thread off from the config service
 - [inventory-false-override](bugs/inventory-false-override.md): A host's `nbd_loopback = false` was ignored
 - [joined-lost-ranges](bugs/joined-lost-ranges.md): The advice for lost blocks destroyed intact ones
+- [lag-from-before-a-return](bugs/lag-from-before-a-return.md): A returning server was convicted for its outage
 - [lasting-hot-volume](bugs/lasting-hot-volume.md): A hot volume's servers were dropped as slow
 - [lasting-slow-server](bugs/lasting-slow-server.md): The scheduler waited for ever for a slow server
 - [late-and-false-verdicts](bugs/late-and-false-verdicts.md): Open: late verdicts on a hang, and verdicts on healthy servers
 - [late-deadline-warning](bugs/late-deadline-warning.md): The status reported a missed heal deadline only afterwards
 - [late-etcd-founders-wait-for-each-other](bugs/late-etcd-founders-wait-for-each-other.md): Two late founders of five etcd members waited for each other
+- [late-handover](bugs/late-handover.md): A failed handover took effect after an attachment
 - [late-link-report](bugs/late-link-report.md): A late report confirmed the failure of a congested link
 - [late-session](bugs/late-session.md): A killed client overwrote the virtual machine that replaced it
 - [leader-host-restart](bugs/leader-host-restart.md): Restarting the leader's host stalled the guests of its servers
 - [leader-with-faulty-links](bugs/leader-with-faulty-links.md): A leader with faulty links stalled failovers
+- [live-owner-expired](bugs/live-owner-expired.md): A running machine lost its volume to a second start
 - [local-cluster-access](bugs/local-cluster-access.md): A local cluster was open to every local user
 - [lone-member-during-move](bugs/lone-member-during-move.md): The audit's lone member was not alone
 - [loopback-listen-address](bugs/loopback-listen-address.md): A server listened on 127.0.1.1 and never registered
+- [lost-block-affects-a-whole-clone](bugs/lost-block-affects-a-whole-clone.md): One lost block, or a lost parent, affected a whole clone
 - [lost-client-id](bugs/lost-client-id.md): The loss of the `clients` file lifted a fence
 - [lost-confirmation](bugs/lost-confirmation.md): `volume confirm` succeeded before it had any lasting effect
 - [lost-page-beyond-end](bugs/lost-page-beyond-end.md): A lost map page made blocks beyond the volume's end unreadable
+- [lost-parent-cannot-be-deleted](bugs/lost-parent-cannot-be-deleted.md): A parent without replicas could not be deleted
 - [memory-of-a-stalled-server](bugs/memory-of-a-stalled-server.md): A server's memory grew for as long as a stall lasted
 - [memory-of-waiting-volumes](bugs/memory-of-waiting-volumes.md): Stalled and rate-limited volumes held the memory of the others
 - [merge-member-limit](bugs/merge-member-limit.md): A merge of 8 members admitted no further holder
@@ -277,13 +327,20 @@ The symptom, the cause and the fix, or why there is none yet.
 - [metadata-overflow](bugs/metadata-overflow.md): Writes and trims exhausted a store's metadata areas
 - [misleading-status](bugs/misleading-status.md): Status that misled an operator
 - [missed-revocations](bugs/missed-revocations.md): A revoked credential outlasted 1,024 later revocations
+- [missed-servers-in-memory](bugs/missed-servers-in-memory.md): What a forced rebuild had missed was known only in parts
+- [missed-volume-reported-as-absent](bugs/missed-volume-reported-as-absent.md): A volume on missed servers "did not exist"
 - [missing-server-counted-as-blank](bugs/missing-server-counted-as-blank.md): After a rebuild, a server that was down counted as blank
 - [name-reuse-after-rebuild](bugs/name-reuse-after-rebuild.md): A client of a deleted volume reached the next one after a rebuild
+- [names-undone-by-rebuilds](bugs/names-undone-by-rebuilds.md): Rebuilds undid a renaming or a deletion for good
+- [nbd-ca-rotation-overlooks-certificates](bugs/nbd-ca-rotation-overlooks-certificates.md): `--rotate-nbd-ca finish` overlooked old certificates
+- [negotiation-timeout-restarted](bugs/negotiation-timeout-restarted.md): A negotiation outlasted its 30 s
 - [new-copy-backoff](bugs/new-copy-backoff.md): A copy waited up to 256 s after a partition had healed
 - [no-alert-after-rebuild](bugs/no-alert-after-rebuild.md): Two critical states after a rebuild raised no alert
 - [not-found-after-timeout](bugs/not-found-after-timeout.md): The revocation of a mistyped identity exited 0
+- [nvme-waits-exceeded-timeout](bugs/nvme-waits-exceeded-timeout.md): Waits of NVMe commands outlasted Linux's timeout
 - [old-disks](bugs/old-disks.md): Old disks that discarded acknowledged writes
 - [open-limits-of-recovery](bugs/open-limits-of-recovery.md): Open: where recovery still misses a promise
+- [orphaned-reads-of-a-parent](bugs/orphaned-reads-of-a-parent.md): Reads of snapshots and parents outlived their clients
 - [outdated-delete-order](bugs/outdated-delete-order.md): A pending delete order destroyed the only intact copy of a block
 - [outdated-holder-status](bugs/outdated-holder-status.md): A merge ignored the only holder of a write
 - [outdated-verdict-on-a-link](bugs/outdated-verdict-on-a-link.md): A link that had healed seconds ago evicted a server
@@ -294,28 +351,38 @@ The symptom, the cause and the fix, or why there is none yet.
 - [page-joins-evicted-before-their-turn](bugs/page-joins-evicted-before-their-turn.md): Page joins that were evicted before their turn
 - [pause-at-resize](bugs/pause-at-resize.md): A domain paused at `volume resize --reconnect`
 - [paused-tls-client](bugs/paused-tls-client.md): A paused TLS client lost its connection
+- [polling-of-exited-clients](bugs/polling-of-exited-clients.md): A gateway polled for every volume that it had ever served
 - [probe-aliasing](bugs/probe-aliasing.md): Probes missed a server's periodic pauses
 - [proxy-close](bugs/proxy-close.md): An orderly close lifted the fence of a remote TLS client
+- [raised-hold-down](bugs/raised-hold-down.md): A raised hold-down was reported but ignored
 - [read-errors-in-recovery](bugs/read-errors-in-recovery.md): Recovery misjudged two read errors
 - [read-only-at-head](bugs/read-only-at-head.md): A read-only volume acknowledged writes
 - [read-write-on-a-cut-off-gateway](bugs/read-write-on-a-cut-off-gateway.md): A cut-off gateway kept refusing writes after `--read-write`
 - [reader-behind-a-down-gateway](bugs/reader-behind-a-down-gateway.md): `volume delete` missed a reader whose gateway was down
+- [reader-survived-rollback](bugs/reader-survived-rollback.md): A client that had read a discarded write went on
 - [reads-at-the-reserve](bugs/reads-at-the-reserve.md): Open: with one copy and every other server at the reserve, reads wait
 - [rebuild-adopted-former-member](bugs/rebuild-adopted-former-member.md): A rebuild without --force continued from a former member
+- [rebuild-deleted-a-volume-in-use](bugs/rebuild-deleted-a-volume-in-use.md): A later rebuild deleted a volume that had served since
 - [rebuild-deleted-moved-volume](bugs/rebuild-deleted-moved-volume.md): A second rebuild deleted a volume that had moved
 - [rebuild-restored-deleted-volume](bugs/rebuild-restored-deleted-volume.md): A deleted volume reappeared after a rebuild
+- [recorded-members-are-not-the-chain](bugs/recorded-members-are-not-the-chain.md): Guards took the recorded members for the chain
+- [recovery-ignores-snapshot-slots](bugs/recovery-ignores-snapshot-slots.md): Recovery did not count the slots of snapshots
+- [refused-message-holds-the-credit](bugs/refused-message-holds-the-credit.md): One waiting request stopped all large requests of its volume
 - [refused-rebuild](bugs/refused-rebuild.md): A refused rebuild stopped a working zone
+- [refused-requests-fill-the-metadata-store](bugs/refused-requests-fill-the-metadata-store.md): A tenant's refused requests filled etcd
 - [rejected-first-write](bugs/rejected-first-write.md): A rejected write counted as a connection's first
 - [rejecting-etcd-member](bugs/rejecting-etcd-member.md): A divergent etcd member stayed unavailable
 - [rejoin-of-an-avoided-server](bugs/rejoin-of-an-avoided-server.md): An evicted server rejoined and left its chain eleven times in two seconds
 - [removal-of-a-failed-store](bugs/removal-of-a-failed-store.md): `server remove` gave up the last copy on a failed store without `--force`
 - [removal-of-a-partial-holder](bugs/removal-of-a-partial-holder.md): `server remove` gave up the only copy of writes without `--force`
 - [removal-of-the-only-intact-block](bugs/removal-of-the-only-intact-block.md): `server remove` gave up the only intact copy of a block without `--force`
+- [removed-gateway-in-volume-health](bugs/removed-gateway-in-volume-health.md): A removed gateway kept its volumes unhealthy
 - [renamed-child](bugs/renamed-child.md): A forked child that changed its name fenced its parent
 - [repair-coverage-limit](bugs/repair-coverage-limit.md): A repair reply listed only 9 intervals
 - [repair-in-full-store](bugs/repair-in-full-store.md): A nearly full server never repaired a map page
 - [repair-read-back](bugs/repair-read-back.md): A disk that failed every read counted as a copy
 - [repair-used-the-reserve](bugs/repair-used-the-reserve.md): A repair took free space below the reserve
+- [repairs-of-a-merging-layer](bugs/repairs-of-a-merging-layer.md): A lost page of a deleted snapshot hid what lay below it
 - [repeated-request](bugs/repeated-request.md): A repeated request reached a newer volume of the same name
 - [repeated-tenant-deletion](bugs/repeated-tenant-deletion.md): A repeated `tenant delete` did not check its revocation again
 - [repeated-volume-ids](bugs/repeated-volume-ids.md): An empty store assigned the id of an existing volume
@@ -323,9 +390,13 @@ The symptom, the cause and the fix, or why there is none yet.
 - [replaced-gateway](bugs/replaced-gateway.md): A gateway with a new id at the same address unfenced a client
 - [replica-leak-after-rebuild](bugs/replica-leak-after-rebuild.md): A deleted volume's replica leaked after a rebuild
 - [resent-write](bugs/resent-write.md): The original of a resent write overwrote a later write
+- [restart-before-a-page-repair](bugs/restart-before-a-page-repair.md): A restart between finding and repairing a damaged map page lost its space
+- [restart-during-a-merge](bugs/restart-during-a-merge.md): A restart during a merge of 128 layers took 683 MiB
 - [restart-in-config-outage](bugs/restart-in-config-outage.md): A gateway restart in a config outage stalled its VMs
 - [restart-overcounts-space](bugs/restart-overcounts-space.md): ENOSPC at 85% full after a restart
 - [restarted-scrub](bugs/restarted-scrub.md): The scrub of a large volume never finished
+- [restored-clients-file](bugs/restored-clients-file.md): An old copy of the file of clients revived an outdated machine
+- [restored-epoch-ahead-of-leader](bugs/restored-epoch-ahead-of-leader.md): A restarted gateway called a healthy volume deleted
 - [restored-session](bugs/restored-session.md): A new client that a rollback fenced
 - [restored-volume-size](bugs/restored-volume-size.md): A restored volume was larger than the original
 - [retained-records-after-an-abandoned-epoch](bugs/retained-records-after-an-abandoned-epoch.md): A retained replica withheld its last records from a repair
@@ -337,52 +408,70 @@ The symptom, the cause and the fix, or why there is none yet.
 - [returned-original-disk](bugs/returned-original-disk.md): An original disk that was forgotten
 - [returning-replica-deleted](bugs/returning-replica-deleted.md): One restart deleted a nearly current replica
 - [reused-generations](bugs/reused-generations.md): A rollback assigned session generations twice
+- [revert-refused-beside-a-dead-server](bugs/revert-refused-beside-a-dead-server.md): After 16 reverts in its life, one dead server blocked a volume's next one
+- [revert-released-silent-owner](bugs/revert-released-silent-owner.md): Repeated reverts released a running owner
 - [revocation-not-in-force](bugs/revocation-not-in-force.md): `credential revoke` reported success while the credential still worked
+- [revocation-on-stale-reports](bugs/revocation-on-stale-reports.md): A revocation trusted a silent gateway, and overlooked a deleted volume
 - [salvage-after-forced-rebuild](bugs/salvage-after-forced-rebuild.md): A salvage discarded the copies on servers that a rebuild had missed
 - [salvage-bound](bugs/salvage-bound.md): A salvage report that understated the loss
 - [saturated-links](bugs/saturated-links.md): Single writes starved on a saturated link
 - [saturated-server-loop](bugs/saturated-server-loop.md): After a mass cut, busy servers were dropped and rejoined without end
 - [saved-chain-and-stale-follower](bugs/saved-chain-and-stale-follower.md): A stale follower replaced a gateway's saved chain
+- [saved-chains-and-credentials](bugs/saved-chains-and-credentials.md): A gateway that restarted in a config outage lacked chains and credentials
 - [scrub-of-page-cache](bugs/scrub-of-page-cache.md): Scrub verified the page cache
 - [scrub-of-store-metadata](bugs/scrub-of-store-metadata.md): Scrub skipped what only a restart reads
 - [scrub-share](bugs/scrub-share.md): Scrubs exceeded their tenth of the budget
 - [scrub-skipped-by-restart](bugs/scrub-skipped-by-restart.md): A restart skipped a member's scrub for a whole interval
+- [scrubs-that-never-finish](bugs/scrubs-that-never-finish.md): A scrub could run for ever while the status was OK
 - [sealed-chain-in-config-outage](bugs/sealed-chain-in-config-outage.md): A config outage stalled chains whose members were all healthy
+- [sealed-chain-kept-refusing-member](bugs/sealed-chain-kept-refusing-member.md): An idle volume stayed sealed beside three full copies
 - [second-connection](bugs/second-connection.md): A second connection ended the session of a fenced QEMU
 - [second-member-without-space](bugs/second-member-without-space.md): A volume kept one copy although another could have given one up
 - [session-backlog](bugs/session-backlog.md): Closed connections piled up as sessions
 - [shared-session](bugs/shared-session.md): A QEMU with a cookie base shared a session, and overwrote a newer writer
 - [shrinking-volume](bugs/shrinking-volume.md): A restarted gateway shrank a running machine's volume
 - [silence-on-a-saturated-link](bugs/silence-on-a-saturated-link.md): A peer on a saturated link was taken for silent
+- [simulated-clones-shared-process-names](bugs/simulated-clones-shared-process-names.md): The simulator gave two processes one name, and reported an outdated write
 - [simulator-false-alarms](bugs/simulator-false-alarms.md): Two failing seeds that were the simulator's own faults
 - [single-copy-in-maintenance](bugs/single-copy-in-maintenance.md): Maintenance disabled `single_copy_delay`
 - [size-after-resize](bugs/size-after-resize.md): A new connection got the size from before a resize
 - [size-from-an-isolated-gateway](bugs/size-from-an-isolated-gateway.md): An isolated gateway told a new client the size from before a resize
 - [size-of-a-damaged-replica](bugs/size-of-a-damaged-replica.md): A damaged replica's size blocked its own replacement
 - [skipped-activation](bugs/skipped-activation.md): A head that was emptied for an epoch that never served
+- [skipped-replica-with-uncommitted-write](bugs/skipped-replica-with-uncommitted-write.md): A skipped replica lost its last acknowledged write without a report
 - [slow-restart-of-a-store-that-looks-full](bugs/slow-restart-of-a-store-that-looks-full.md): A store that looked full took 24 s to restart
 - [slow-source](bugs/slow-source.md): A copy from saturated disks made almost no progress
+- [snapshot-beside-unheard-member](bugs/snapshot-beside-unheard-member.md): An idle volume took no snapshot beside a dead member
 - [snapshots-after-a-rollback](bugs/snapshots-after-a-rollback.md): A rollback brought back a deleted snapshot with older blocks, and discarded others in silence
 - [spec-missed-by-rebuild](bugs/spec-missed-by-rebuild.md): A forced rebuild shrank a volume for good
 - [spread-tombstone](bugs/spread-tombstone.md): A merged tombstone that spread over written blocks
+- [stale-read-of-snapshots-crashes-the-leader](bugs/stale-read-of-snapshots-crashes-the-leader.md): One stale read crashed the config leader
 - [stalled-volumes-on-full-servers](bugs/stalled-volumes-on-full-servers.md): Stalled volumes blocked the overwrites of healthy chains
 - [standby-change-with-partial-members](bugs/standby-change-with-partial-members.md): A config outage stalled a change with two partial members
 - [start-id](bugs/start-id.md): An older remote TLS client without a cookie base overwrote the current writer
 - [start-returns-before-admin-api](bugs/start-returns-before-admin-api.md): `dev start` returned before the admin API listened
+- [starved-host-without-a-peak](bugs/starved-host-without-a-peak.md): A starved host was taken for a slow server
 - [starved-test-commands](bugs/starved-test-commands.md): Commands of parallel tests got a follower's answer
 - [status-after-election](bugs/status-after-election.md): A new leader said `ok` while guests waited
 - [status-before-each-shard](bugs/status-before-each-shard.md): `status` was OK after the first report of a gateway's threads
+- [sub-block-trims-destroy-stores](bugs/sub-block-trims-destroy-stores.md): One guest's trims of 512 bytes failed three stores for good
 - [sub-block-write-at-partial-head](bugs/sub-block-write-at-partial-head.md): A sub-block write reverted the rest of its block
 - [superblock-backup](bugs/superblock-backup.md): One destroyed sector cost a whole store
 - [suspended-credential](bugs/suspended-credential.md): A suspended credential detached a running machine's volume
 - [suspended-host](bugs/suspended-host.md): A suspended host answered a read from an expired lease
+- [temporary-members-alternate](bugs/temporary-members-alternate.md): A volume in a full zone alternated among temporary members
+- [tenant-exceeds-its-share](bugs/tenant-exceeds-its-share.md): A tenant could exceed its quota, and take every replica slot without any
 - [tenant-probe-in-outage](bugs/tenant-probe-in-outage.md): A config outage revealed other tenants' volume names
+- [tests-on-a-full-disk](bugs/tests-on-a-full-disk.md): A full disk failed the tests as if the product had
 - [tests-that-fail-under-load](bugs/tests-that-fail-under-load.md): Tests whose setup failed on a loaded machine
 - [three-old-disks-in-the-window](bugs/three-old-disks-in-the-window.md): Three old disks recorded no rollback
 - [top-without-leader](bugs/top-without-leader.md): `catena top` waited 30 s without a leader
 - [trimmed-blocks-of-a-rejoined-replica](bugs/trimmed-blocks-of-a-rejoined-replica.md): A rejoined replica filled its server with trimmed blocks
+- [trims-use-up-the-map-of-others](bugs/trims-use-up-the-map-of-others.md): One volume's trims stopped other tenants' trims and every catch-up
 - [truncated-compressed-image](bugs/truncated-compressed-image.md): A truncated compressed image was imported with wrong data
 - [two-old-disks](bugs/two-old-disks.md): Two old disks beside a blank one were accepted
+- [two-stalls-confirmed-a-failed-link](bugs/two-stalls-confirmed-a-failed-link.md): Two brief stalls confirmed the failure of a link
+- [unaligned-clone-write-charged-five-times](bugs/unaligned-clone-write-charged-five-times.md): An unaligned write to a clone cost up to five of its IOPS
 - [unbounded-gateway-log](bugs/unbounded-gateway-log.md): A client could make the gateway log without a limit
 - [uneven-drill-prefill](bugs/uneven-drill-prefill.md): The prefill of a drill test got ENOSPC now and then
 - [unexpected-eio-beside-an-outdated-copy](bugs/unexpected-eio-beside-an-outdated-copy.md): A simulated read got an `EIO` that the damage check did not allow
@@ -393,14 +482,19 @@ The symptom, the cause and the fix, or why there is none yet.
 - [unreadable-map-page](bugs/unreadable-map-page.md): Seconds of read errors destroyed intact data
 - [unreadable-pages-filled-a-store](bugs/unreadable-pages-filled-a-store.md): The repair of unreadable map pages filled a store for good
 - [unrecorded-rollback](bugs/unrecorded-rollback.md): Discarded writes that returned after the upgrade from 0.1.0
+- [unrecorded-snapshots-after-upgrade](bugs/unrecorded-snapshots-after-upgrade.md): The loss of a snapshot that 0.3.0 had made went unreported
 - [unreported-waits](bugs/unreported-waits.md): `status` missed requests that waited
 - [unverified-format-1-replica](bugs/unverified-format-1-replica.md): Discarded writes of 0.1.0 returned through a merge
 - [update-after-forced-rebuild](bugs/update-after-forced-rebuild.md): A returning server undid an update that followed a forced rebuild
+- [upgrade-from-format-3](bugs/upgrade-from-format-3.md): The stores of 0.3.0 did not open, and its servers dropped lone reads
 - [urgent-copy-behind-drain](bugs/urgent-copy-behind-drain.md): A volume with one copy waited for a whole drain
 - [vhd-import](bugs/vhd-import.md): Differencing and fixed VHDs were imported with wrong content
 - [vhd-size](bugs/vhd-size.md): The import of a VHD dropped its end
 - [wait-ignored-gateways](bugs/wait-ignored-gateways.md): `status --wait` succeeded while a gateway's guests waited
 - [wait-saw-ten-gateways](bugs/wait-saw-ten-gateways.md): `status --wait --ignore` overlooked the eleventh gateway
+- [waiting-write-held-the-window](bugs/waiting-write-held-the-window.md): A write that waited for space stopped the overwrites after it
 - [watchdog-on-slow-disks](bugs/watchdog-on-slow-disks.md): The Raft watchdog added syncs to slow disks
+- [witness-advice](bugs/witness-advice.md): `status` advised a skip that resumed nothing
 - [write-during-a-renewal](bugs/write-during-a-renewal.md): An older client overwrote a write that arrived during its renewal
+- [written-bytes-as-a-version](bugs/written-bytes-as-a-version.md): `written_bytes` was taken for a version of the content
 - [zero-sector-write](bugs/zero-sector-write.md): A write of 512 zero bytes freed its block

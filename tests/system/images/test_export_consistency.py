@@ -1,15 +1,11 @@
 """`volume export` must yield a state that the volume had, or fail."""
-import contextlib
-import os
-import pathlib
-import re
-import signal
 import subprocess
 
 import pytest
 
 from harness import (BLOCK_SIZE, COMMAND_TIMEOUT, IO_TIMEOUT, make_block, require_condition,
                      wait_until)
+from nbd_read_proxy import NbdReadProxy
 from packet_filter import list_hosts, start_partition
 
 MIB = 1 << 20
@@ -17,103 +13,97 @@ VOLUME_SIZE = 48 * MIB
 LAST_BLOCK = VOLUME_SIZE // BLOCK_SIZE - 1
 
 
-def start_export(cluster, path, *options, volume="v"):
-    """Returns the export's process once it has copied the first block of `volume`."""
-    process = subprocess.Popen(
-        [cluster.binary, "volume", "export", volume, path, "--gateway", "gateway-1", "--cluster",
-         cluster.directory / "cluster.toml", *options], stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT, text=True)
-    cluster.exit_stack.callback(process.kill)
+class Export:
+    """A `volume export` that has copied the first block, and waits for its read of the last one."""
 
-    def has_copied_first_block():
-        for partial_path in path.parent.glob(f"{path.name}.partial-*/{path.name}"):
-            with open(partial_path, "rb") as file:
-                return file.read(BLOCK_SIZE) == make_block("A")
-        return False
+    def __init__(self, cluster, path, *options, volume="v"):
+        self.path = path
+        socket_path = cluster.directory / "data/gateway-1/nbd.sock"
+        self.proxy = NbdReadProxy(socket_path.with_name("proxy.sock"), socket_path)
+        cluster.exit_stack.callback(self.proxy.close)
+        cluster_file = cluster.directory / "proxy.toml"
+        cluster_file.write_text(cluster.cluster_file.read_text().replace("gateway-1/nbd.sock",
+                                                                         "gateway-1/proxy.sock"))
+        self.held_read = self.proxy.hold_next_read(LAST_BLOCK)
+        self.process = subprocess.Popen(
+            [cluster.binary, "volume", "export", volume, path, "--gateway", "gateway-1",
+             "--cluster", cluster_file, *options], stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT, text=True)
+        cluster.exit_stack.callback(self.process.kill)
+        self.held_read.wait_for_arrival()
+        require_condition(wait_until(self.has_copied_first_block, IO_TIMEOUT, 0.02),
+                          "no block was copied")
 
-    require_condition(wait_until(has_copied_first_block, IO_TIMEOUT, 0.02), "no block was copied")
-    return process
+    def has_copied_first_block(self):
+        (partial_path,) = self.path.parent.glob(f"{self.path.name}.partial-*/{self.path.name}")
+        with open(partial_path, "rb") as file:
+            return file.read(BLOCK_SIZE) == make_block("A")
+
+    def continue_until_read(self, block):
+        previous_read, self.held_read = self.held_read, self.proxy.hold_next_read(block)
+        previous_read.release_request()
+        self.held_read.wait_for_arrival()
+
+    def continue_until_exit(self):
+        """Returns the exit status and the output."""
+        self.held_read.release_request()
+        output = self.process.communicate(timeout=COMMAND_TIMEOUT)[0]
+        return self.process.returncode, output
 
 
 @pytest.fixture
-def slow_volume_cluster(start_cluster):
-    """Volume v is filled with "A". Its bandwidth limit makes an export last about 8 s."""
+def filled_volume_cluster(start_cluster):
+    """Volume v is filled with "A"."""
     cluster = start_cluster(capacity="128M")
     cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE)
     client = cluster.connect_client("v")
     for offset in range(0, VOLUME_SIZE, MIB):
         client.write_data(b"A" * MIB, offset // BLOCK_SIZE)
     client.close_connection()
-    cluster.run_command("volume", "update", "v", "--bandwidth-limit", "6M", "--burst-seconds", 1)
     return cluster
 
 
 @pytest.mark.parametrize("does_writer_exit", [True, False],
                          ids=["writer_exits", "control_writer_stays"])
-def test_export_detects_writer_during_copy(slow_volume_cluster, tmp_path, does_writer_exit):
+def test_export_detects_writer_during_copy(filled_volume_cluster, tmp_path, does_writer_exit):
     """A client that attaches, writes and detaches during the copy must not leave an image with
     its later write but without its earlier one."""
-    cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
-    process = start_export(cluster, path)
+    cluster, path = filled_volume_cluster, tmp_path / "backup.raw"
+    export = Export(cluster, path)
     writer = cluster.connect_client("v", "gateway-2")
     writer.write_data(make_block("B"), 0)
     writer.write_data(make_block("B"), LAST_BLOCK)
     if does_writer_exit:
         writer.close_connection()
-    require_condition(process.poll() is None, "the export ended before the writes")
 
-    output = process.communicate(timeout=COMMAND_TIMEOUT)[0]
-    if process.returncode == 0:
+    status, output = export.continue_until_exit()
+    if status == 0:
         image = path.read_bytes()
         state = (chr(image[0]), chr(image[-1]))
         assert state in [("A", "A"), ("B", "A"), ("B", "B")], (
             f"the volume never had (first block, last block)={state}: output={output!r}")
 
 
-def test_forced_export_of_written_volume_keeps_the_previous_image(slow_volume_cluster, tmp_path):
-    cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
+def test_forced_export_of_written_volume_keeps_the_previous_image(filled_volume_cluster, tmp_path):
+    cluster, path = filled_volume_cluster, tmp_path / "backup.raw"
     path.write_bytes(b"previous")
     writer = cluster.connect_client("v", "gateway-2")
     writer.write_data(make_block("A"), 0)
     require_condition(
         wait_until(lambda: cluster.run_json("volume", "show", "v")["attached_gateways"], 30),
         "the volume is not reported as attached")
-    process = start_export(cluster, path, "--force")
-    with pause_qemu_img(process, "convert", "wchar", 0):
-        writer.write_data(make_block("B"), 0)
-        writer.write_data(make_block("B"), LAST_BLOCK)
+    export = Export(cluster, path, "--force")
+    writer.write_data(make_block("B"), 0)
+    writer.write_data(make_block("B"), LAST_BLOCK)
 
-    output = process.communicate(timeout=COMMAND_TIMEOUT)[0]
-    assert process.returncode == 1, f"output={output!r}"
+    status, output = export.continue_until_exit()
+    assert status == 1, f"output={output!r}"
     assert path.read_bytes() == b"previous"
 
 
-@contextlib.contextmanager
-def pause_qemu_img(process, subcommand, counter_name, min_bytes):
-    """Pauses the child of `process` once `counter_name` of its file I/O has reached `min_bytes`."""
-    def find_child():
-        with contextlib.suppress(OSError):
-            children_path = pathlib.Path(f"/proc/{process.pid}/task/{process.pid}/children")
-            for pid in children_path.read_text().split():
-                directory = pathlib.Path("/proc", pid)
-                match = re.search(rf"{counter_name}: (\d+)", (directory / "io").read_text())
-                if subcommand in (directory / "cmdline").read_text() and int(match[1]) >= min_bytes:
-                    return int(pid)
-        return None
-
-    require_condition(wait_until(find_child, IO_TIMEOUT, 0.01), f"no qemu-img {subcommand}")
-    pid = find_child()
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-
-
-def test_export_detects_writers_that_undo_their_writes(slow_volume_cluster, tmp_path):
-    """The last block is "B" only while the early one is, but both passes read "A" and then "B"."""
-    cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
-    early_block = 16 * MIB // BLOCK_SIZE
+def test_export_detects_writers_that_undo_their_writes(filled_volume_cluster, tmp_path):
+    """The last block is "B" only while the first one is, but both passes read "A" and then "B"."""
+    cluster, path = filled_volume_cluster, tmp_path / "backup.raw"
 
     def write_in_order(character, blocks):
         writer = cluster.connect_client("v", "gateway-2")
@@ -121,34 +111,30 @@ def test_export_detects_writers_that_undo_their_writes(slow_volume_cluster, tmp_
             writer.write_data(make_block(character), block)
         writer.close_connection()
 
-    process = start_export(cluster, path)
-    with pause_qemu_img(process, "convert", "wchar", 17 * MIB):
-        write_in_order("B", [early_block, LAST_BLOCK])
-    with pause_qemu_img(process, "compare", "rchar", 0):
-        write_in_order("A", [LAST_BLOCK, early_block])
-    with pause_qemu_img(process, "compare", "rchar", 20 * MIB):
-        write_in_order("B", [early_block, LAST_BLOCK])
+    export = Export(cluster, path)
+    write_in_order("B", [0, LAST_BLOCK])
+    export.continue_until_read(0)  # The comparison reads serially.
+    write_in_order("A", [LAST_BLOCK, 0])
+    export.continue_until_read(LAST_BLOCK)
+    write_in_order("B", [0, LAST_BLOCK])
 
-    output = process.communicate(timeout=COMMAND_TIMEOUT)[0]
-    assert process.returncode == 1 and not path.exists(), f"output={output!r}"
+    status, output = export.continue_until_exit()
+    assert status == 1 and not path.exists(), f"output={output!r}"
     assert "was written during the export" in output
 
 
-def test_export_takes_a_flattening_for_no_write(slow_volume_cluster, tmp_path):
-    cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
+def test_export_takes_a_flattening_for_no_write(filled_volume_cluster, tmp_path):
+    cluster, path = filled_volume_cluster, tmp_path / "backup.raw"
     cluster.run_command("snapshot", "create", "v@s")
-    cluster.run_command("volume", "clone", "v@s", "clone", "--bandwidth-limit", "6M",
-                        "--burst-seconds", 1)
-    process = start_export(cluster, path, volume="clone")
-    with pause_qemu_img(process, "convert", "wchar", 0):
-        cluster.run_command("volume", "flatten", "clone")
-        require_condition(
-            wait_until(lambda: not cluster.run_json("volume", "show", "clone")["parent"], 60),
-            "the flattening has not ended")
-    cluster.run_command("volume", "update", "clone", "--bandwidth-limit", 0)
+    cluster.run_command("volume", "clone", "v@s", "clone")
+    export = Export(cluster, path, volume="clone")
+    cluster.run_command("volume", "flatten", "clone")
+    require_condition(
+        wait_until(lambda: not cluster.run_json("volume", "show", "clone")["parent"], 60),
+        "the flattening has not ended")
 
-    output = process.communicate(timeout=COMMAND_TIMEOUT)[0]
-    assert process.returncode == 0, f"output={output!r}"
+    status, output = export.continue_until_exit()
+    assert status == 0, f"output={output!r}"
     assert path.read_bytes() == b"A" * VOLUME_SIZE
 
 
@@ -189,15 +175,14 @@ def test_export_while_the_leader_hears_no_member(start_cluster, tmp_path):
 
 @pytest.mark.parametrize("is_created_during_copy", [True, False],
                          ids=["during_copy", "control_before_copy"])
-def test_export_keeps_existing_file(slow_volume_cluster, tmp_path, is_created_during_copy):
+def test_export_keeps_existing_file(filled_volume_cluster, tmp_path, is_created_during_copy):
     """Of two exports to one path without --force, only one succeeds."""
-    cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
+    cluster, path = filled_volume_cluster, tmp_path / "backup.raw"
     cluster.run_command("volume", "create", "other", "--size", "1M")
-    process = start_export(cluster, path) if is_created_during_copy else None
+    export = Export(cluster, path) if is_created_during_copy else None
     cluster.run_command("volume", "export", "other", path, "--gateway", "gateway-1")
-    if process:
-        require_condition(process.poll() is None, "the first export ended before the second")
-        process.communicate(timeout=COMMAND_TIMEOUT)
+    if export:
+        export.continue_until_exit()
     else:
         cluster.try_command("volume", "export", "v", path, "--gateway", "gateway-1")
     assert path.stat().st_size == MIB, "the image of volume other was replaced without --force"

@@ -58,6 +58,15 @@ class NameReuseBounds:
 
 
 @dataclasses.dataclass(frozen=True)
+class DeletionBounds:
+    """The same for the model of an unforced deletion."""
+
+    model: ClassVar[str] = "deletion.pml"
+    max_changes: int = 2
+    max_elections: int = 2
+
+
+@dataclasses.dataclass(frozen=True)
 class FreshnessBounds:
     """The same for the model of freshness stamps."""
 
@@ -95,7 +104,8 @@ class ExclusionBounds:
 
 
 AnyBounds = (
-    Bounds | ExclusionBounds | FreshnessBounds | LeaseBounds | NameReuseBounds | OwnershipBounds
+    Bounds | DeletionBounds | ExclusionBounds | FreshnessBounds | LeaseBounds | NameReuseBounds
+    | OwnershipBounds
 )
 EXCLUDED_OLD_DISK_BOUNDS = ExclusionBounds(max_restarts=1, has_old_disk=1)
 LATE_EXCLUSION_BOUNDS = ExclusionBounds(server_count=4, max_epoch_before_exclusion=2)
@@ -130,6 +140,7 @@ FAST_BOUNDS: list[AnyBounds] = [
     OPERATOR_BOUNDS,
     OWNER_ROLLBACK_BOUNDS,
     NameReuseBounds(),
+    DeletionBounds(),
     STANDBY_BOUNDS,
     Bounds(max_epoch=2, max_restarts=1, max_standby_changes=1),
     Bounds(server_count=4, initial_members=0b11, max_epoch=2, max_standby_changes=1),
@@ -190,6 +201,10 @@ MISTAKES: dict[str, AnyBounds] = {
     "NAME_IS_REUSED_WHILE_THE_CHAIN_WORKS": NameReuseBounds(),
     "READ_BEFORE_RECORD_IS_SAVED": NameReuseBounds(),
     "RECONNECT_BY_NAME": NameReuseBounds(),
+    "CLOSURE_OUTLASTS_CHANGE": DeletionBounds(),
+    "GATEWAY_REPORT_SUFFICES": DeletionBounds(),
+    "STATUS_REPLACES_SEAL": DeletionBounds(),
+    "UNCOMMITTED_RECORD_IS_IGNORED": DeletionBounds(),
     "ACCESS_DOES_NOT_WAIT": DELAY_BOUNDS,
     "CLOSED_CLIENT_IS_RENEWED": DELAY_BOUNDS,
     "DELAYED_ACQUIRE_TAKES_EFFECT": DELAY_BOUNDS,

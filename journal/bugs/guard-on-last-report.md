@@ -19,8 +19,8 @@ gateway must have reported since the command. The status names the newest reader
 
 **Cost.** A status of each member for each deletion, and one of the head for each new client. A refusal takes 2 s instead of 1 s.
 
-**What remains.** A client that starts between the members' answer and the commit of the deletion is not seen
-(`KnownIssueClientThatStartsBeforeTheDeletionCommitsIsNotSeen`).
+**What remained.** A client that started between the members' answer and the commit of the deletion was not seen, until
+[the leader closed the volume first](client-between-check-and-deletion.md).
 
 With the cached owner trusted again, the simulator's phase of commands fails 4 of 799 seeds.
 

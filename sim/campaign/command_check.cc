@@ -85,7 +85,52 @@ class CommandCheck {
     world_.run_for(2 * cluster_.get_options().network.connection_timeout);
   }
 
+  // A client starts and writes while an unforced deletion runs. At most one of them may succeed.
+  void run_deletion_race() {
+    count_probe("sim.deletion_raced_with_client");
+    GuestVolume& volume = guest_->get_volume();
+    stop_guest();
+    if (random_.draw_chance(0.5)) {
+      for (const NodeId replica : cluster_.list_nodes(Role::kConfig)) {
+        network_.partition(guest_->get_gateway(), replica);
+      }
+    }
+    Duration& commit_delay = cluster_.get_metadata_cluster().get_options().commit_delay;
+    const Duration usual_delay = std::exchange(commit_delay, random_.draw_duration(1ms, 200ms));
+    volume.expected_errors.insert(IoStatus::kDeleted);
+    std::optional<Result<admin::Response>> response;
+    submit_admin_request(cluster_, make_unforced_deletion(volume),
+                         [&response](const Result<admin::Response>& result) { response = result; });
+    world_.run_for(random_.draw_duration(0s, random_.draw_choice<Duration>({5ms, commit_delay})));
+    if (random_.draw_chance(0.3)) {
+      cluster_.get_metadata_cluster().depose_leader();
+    }
+    const std::uint64_t success_count = guest_->get_success_count();
+    guest_->restart();
+    guest_->queue_operations(2);
+    std::ignore = world_.run_until([&] { return response.has_value(); }, kCommandTimeout);
+    commit_delay = usual_delay;
+    network_.heal();
+    require(world_.run_until([&] { return response.has_value(); }, kLivenessTimeout),
+            "liveness: the deletion of {} has no answer", volume.name);
+    workload_.wait_until_idle("liveness after an unforced deletion");
+    const bool was_served = guest_->get_success_count() != success_count;
+    require(!*response || !was_served,
+            "command: the unforced deletion of {} succeeded, although it has served a client",
+            volume.name);
+    require(*response || may_have_effect(response->error()) || was_served,
+            "command: {} serves no client, although its deletion was refused", volume.name);
+    guest_->exit();
+    workload_.delete_volume(volume);
+    workload_.wait_until_idle("liveness after the commands");
+    world_.run_for(2 * cluster_.get_options().network.connection_timeout);
+  }
+
  private:
+  static admin::Request make_unforced_deletion(const GuestVolume& volume) {
+    return parse_admin_request(fmt::format("delete_volume {{ name: '{}' }}", volume.name));
+  }
+
   std::vector<NodeId> list_members() const {
     std::vector<NodeId> members;
     for (const proto::Member& member :
@@ -133,7 +178,7 @@ class CommandCheck {
   void submit_unforced_deletion(const GuestVolume& volume) {
     is_deletion_pending_ = true;
     submit_admin_request(
-        cluster_, parse_admin_request(fmt::format("delete_volume {{ name: '{}' }}", volume.name)),
+        cluster_, make_unforced_deletion(volume),
         [this, &volume](const Result<admin::Response>& response) {
           is_deletion_pending_ = false;
           require(!response && !may_have_effect(response.error()),
@@ -171,6 +216,7 @@ void check_commands(Cluster& cluster, Workload& workload, SnapshotUser* snapshot
     check.run_snapshot_command(*snapshots);
   }
   check.run_deletion();
+  CommandCheck(cluster, workload).run_deletion_race();
 }
 
 }  // namespace catena::sim

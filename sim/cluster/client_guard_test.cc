@@ -1,5 +1,6 @@
 // Commands that need a volume without clients, while the leader does not hear a client's gateway.
 
+#include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
 
 namespace catena::sim {
@@ -32,7 +33,31 @@ class ClientGuardTest : public ScenarioTest {
     }
   }
 
+  void submit_deletion() {
+    get_guest().get_volume().expected_errors.insert(IoStatus::kDeleted);
+    submit_admin_request(*cluster_, parse_admin_request("delete_volume { name: 'v1' }"),
+                         [this](const auto& response) { is_deleted_ = response.has_value(); });
+  }
+
+  bool wait_for_deletion() {
+    EXPECT_TRUE(world_.run_until([this] { return is_deleted_.has_value(); }, 60s));
+    return is_deleted_.value_or(false);
+  }
+
+  void wait_for_reports() {
+    wait_for_message(
+        [](const Message& message) { return message.type == MessageType::kServerReports; });
+  }
+
+  void wait_for_seals() {
+    wait_for_message([](const Message& message) {
+      return message.type == MessageType::kServerCommands &&
+             !parse_body<proto::ServerCommands>(message).seals().empty();
+    });
+  }
+
   std::vector<NodeId> chain_;
+  std::optional<bool> is_deleted_;
 };
 
 TEST_F(ClientGuardTest, OtherMembersReportTheOwnerOfAnUnheardHead) {
@@ -70,19 +95,51 @@ TEST_F(ClientGuardTest, UnheardHeadAndGatewayDoNotPreventTheDeletionOfAnUnusedVo
       execute_admin_request(*cluster_, parse_admin_request("delete_volume { name: 'v1' }")));
 }
 
-// Asserts that a known issue still occurs. See journal/bugs/guard-on-last-report.md.
-TEST_F(ClientGuardTest, KnownIssueClientThatStartsBeforeTheDeletionCommitsIsNotSeen) {
-  get_guest().get_volume().expected_errors.insert(IoStatus::kDeleted);
+TEST_F(ClientGuardTest, VolumeWithoutAReachableMemberNeedsForce) {
+  std::ranges::for_each(chain_, [this](NodeId server) { cut_off_from_config_service(server); });
+  world_.run_for(5s);
+  submit_deletion();
+  EXPECT_FALSE(wait_for_deletion());
+}
+
+TEST_F(ClientGuardTest, ClientThatStartsBeforeTheDeletionCommitsIsNotServed) {
   cluster_->get_metadata_cluster().get_options().commit_delay = 400ms;
-  std::optional<bool> is_deleted;
-  submit_admin_request(*cluster_, parse_admin_request("delete_volume { name: 'v1' }"),
-                       [&](const auto& response) { is_deleted = response.has_value(); });
+  submit_deletion();
   world_.run_for(20ms);
+  const std::uint64_t success_count = get_guest().get_success_count();
+  get_guest().restart();
+  get_guest().get_mix().write_share = 1;
+  get_guest().queue_operations(1);
+  EXPECT_TRUE(wait_for_deletion());
+  workload_->wait_until_idle("a write to a deleted volume");
+  EXPECT_EQ(get_guest().get_success_count(), success_count);
+}
+
+TEST_F(ClientGuardTest, ClientThatStartsBeforeTheSealsArriveKeepsItsVolume) {
+  cut_off_from_config_service(kFirstGateway);
+  submit_deletion();
+  wait_for_reports();
+  std::ranges::for_each(chain_, [this](NodeId server) { cut_off_from_config_service(server); });
   start_guest();
   complete_write(kFirstBlock);
+  cluster_->get_network().heal();
+  EXPECT_FALSE(wait_for_deletion());
+  complete_write(kFirstBlock);
   EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
-  ASSERT_TRUE(world_.run_until([&] { return is_deleted.has_value(); }, 10s));
-  EXPECT_EQ(is_deleted, true);
+}
+
+TEST_F(ClientGuardTest, NextLeaderOpensTheVolumeOfADeletionThatHasNotCommitted) {
+  submit_deletion();
+  wait_for_seals();
+  wait_for_reports();
+  stop_config_service();
+  get_guest().restart();
+  world_.run_for(5s);
+  start_config_service();
+  EXPECT_FALSE(wait_for_deletion());
+  workload_->wait_until_idle("a guest's start");
+  complete_write(kFirstBlock);
+  EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "config/api/admin_volumes.h"
 #include "config/chains/attachments.h"
+#include "config/chains/volume_closure.h"
 
 namespace catena::config {
 namespace {
@@ -37,9 +38,8 @@ Result<bool> ClientGuard::check_volumes() {
 
 Status ClientGuard::check_volume(VolumeId id) const {
   const ChainTable& chains = context_.zone.chains;
-  const VolumeState* volume = chains.find_volume(id);
-  if (volume == nullptr || volume->record.volume().is_deleted() ||
-      volume->record.volume().spec().is_hidden()) {
+  const VolumeState* volume = find_live_volume(id);
+  if (volume == nullptr) {
     return {};
   }
   const proto::Volume& record = volume->record.volume();
@@ -59,6 +59,36 @@ Status ClientGuard::check_volume(VolumeId id) const {
                       quote_text(record.spec().name()));
   }
   return {};
+}
+
+void ClientGuard::close_volume(VolumeId id) {
+  if (find_live_volume(id) != nullptr && check_volume(id)) {
+    context_.chains.close_volume(id);
+  } else {
+    context_.chains.reopen_volume(id);
+  }
+}
+
+Result<bool> ClientGuard::check_closed_volume(VolumeId id) {
+  CATENA_RETURN_IF_ERROR(check_volume(id));
+  const VolumeState* volume = find_live_volume(id);
+  const Status status = volume == nullptr ? Status() : check_closure(context_.zone.chains, *volume);
+  const TimePoint now = context_.zone.get_time();
+  // The leader seals no chain while a commit is overdue.
+  if (status || context_.catalog.is_commit_stalled()) {
+    closure_deadline_ = kNever;
+    return status.has_value();
+  }
+  closure_deadline_ = std::min(closure_deadline_, now + kReportTimeout);
+  return now < closure_deadline_ ? Result<bool>(false) : std::unexpected(status.error());
+}
+
+const VolumeState* ClientGuard::find_live_volume(VolumeId id) const {
+  const VolumeState* volume = context_.zone.find_volume(id);
+  return volume == nullptr || volume->record.volume().is_deleted() ||
+                 volume->record.volume().spec().is_hidden()
+             ? nullptr
+             : volume;
 }
 
 }  // namespace catena::config

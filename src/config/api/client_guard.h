@@ -18,12 +18,22 @@ class ClientGuard {
   // Fails if the volume has a client, or may have one.
   [[nodiscard]] Status check_volume(VolumeId id) const;
 
+  // Closes the volume to new clients unless it fails check_volume. See volume_closure.h.
+  void close_volume(VolumeId id);
+  // Like check_volume, but the result true also holds for the future, until the volume is reopened.
+  // Returns false while the closure may yet be confirmed.
+  Result<bool> check_closed_volume(VolumeId id);
+
  private:
+  // Returns null if the volume is deleted or hidden.
+  [[nodiscard]] const VolumeState* find_live_volume(VolumeId id) const;
+
   const AdminContext& context_;
   std::vector<VolumeId> ids_;
   std::size_t passed_count_ = 0;
   TimePoint query_time_;
   TimePoint progress_time_;
+  TimePoint closure_deadline_ = kNever;
 };
 
 }  // namespace catena::config

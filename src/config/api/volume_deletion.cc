@@ -1,6 +1,7 @@
 #include "config/api/volume_deletion.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/assign_or_return.h"
 #include "config/api/admin_volumes.h"
@@ -12,6 +13,12 @@
 
 namespace catena::config {
 namespace {
+
+constexpr std::size_t kMaxClosedVolumeCount = 1024;
+
+Error suggest_force(const Error& error) {
+  return {error.code, error.message + "; use --force to delete it anyway"};
+}
 
 Status check_unprotected(const proto::VolumeSpec& spec) {
   if (spec.has_deletion_protection()) {
@@ -89,8 +96,7 @@ class VolumeDeletion {
     if (guard_) {
       const Result<bool> is_detached = guard_->check_volumes();
       if (!is_detached) {
-        return make_error(is_detached.error().code, "{}; use --force to delete it anyway",
-                          is_detached.error().message);
+        return std::unexpected(suggest_force(is_detached.error()));
       }
       if (!*is_detached) {
         return std::nullopt;
@@ -98,7 +104,12 @@ class VolumeDeletion {
     }
     const Status status = delete_next_volumes();
     record_progress();
-    CATENA_RETURN_IF_ERROR(status);
+    if (!status) {
+      for (const VolumeId id : list_next_ids()) {
+        context_.chains.reopen_volume(id);
+      }
+      return std::unexpected(status.error());
+    }
     std::erase_if(hidden_ids_, [&](VolumeId id) { return !holds_name(zone_.catalog, id); });
     if (!hidden_ids_.empty() && zone_.get_time() - start_time_ >= kDeliveryTimeout) {
       if (const Result<bool> wait = wait_for_chain(context_, zone_.get_volume(hidden_ids_.front()),
@@ -117,10 +128,22 @@ class VolumeDeletion {
   }
 
  private:
-  Status delete_next_volumes() {
-    for (; !ids_.empty() && zone_.catalog.get_queue_length() < kMaxVolumesInProgress &&
+  [[nodiscard]] std::span<const VolumeId> list_next_ids() const {
+    return std::span(ids_).last(std::min(ids_.size(), kMaxClosedVolumeCount));
+  }
+
+  [[nodiscard]] bool can_delete_next_volume() const {
+    return !ids_.empty() && zone_.catalog.get_queue_length() < kMaxVolumesInProgress &&
            context_.snapshots.can_decide_deletion(ids_.back());
-         ids_.pop_back()) {
+  }
+
+  Status delete_next_volumes() {
+    if (guard_ && can_delete_next_volume()) {
+      for (const VolumeId id : list_next_ids() | std::views::reverse) {
+        guard_->close_volume(id);
+      }
+    }
+    for (; can_delete_next_volume(); ids_.pop_back()) {
       const VolumeState* volume = zone_.find_volume(ids_.back());
       if (volume == nullptr || volume->record.volume().is_deleted()) {
         continue;
@@ -128,8 +151,13 @@ class VolumeDeletion {
       if (!progress_->has_effect()) {
         CATENA_RETURN_IF_ERROR(check_unprotected(volume->record.volume().spec()));
         // A client may have come while the earlier volumes were checked or deleted.
-        CATENA_RETURN_IF_ERROR(guard_ ? guard_->check_volume(volume->id) : Status());
+        const Result<bool> is_unused = guard_ ? guard_->check_closed_volume(volume->id) : true;
+        if (!is_unused || !*is_unused) {
+          return is_unused ? Status() : std::unexpected(suggest_force(is_unused.error()));
+        }
         delete_volume(*volume);
+        // The clones of a hidden volume need its chain, whose next epoch follows this commit.
+        context_.chains.reopen_volume(ids_.back());
       }
       hidden_ids_.push_back(ids_.back());
     }

@@ -10,6 +10,7 @@
 #include "config/chains/rollback_policy.h"
 #include "config/chains/salvage.h"
 #include "config/chains/urgent_change.h"
+#include "config/chains/volume_closure.h"
 #include "config/chains/volume_controller.h"
 #include "config/chains/volume_prefetch.h"
 #include "config/chains/witness_wait.h"
@@ -139,6 +140,20 @@ void ChainController::request_client_reports(VolumeId id) {
     for (const NodeId server : list_reporting_members(chains_, *volume)) {
       chains_.request_status(server, id);
     }
+  }
+}
+
+void ChainController::close_volume(VolumeId id) {
+  if (VolumeState* volume = chains_.find_volume(id);
+      volume != nullptr && !volume->record.volume().is_deleted()) {
+    config::close_volume(chains_, *volume);
+  }
+}
+
+void ChainController::reopen_volume(VolumeId id) {
+  if (VolumeState* volume = chains_.find_volume(id);
+      volume != nullptr && !volume->record.volume().is_deleted()) {
+    config::reopen_volume(chains_, *volume);
   }
 }
 

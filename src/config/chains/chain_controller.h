@@ -99,6 +99,9 @@ class ChainController {
   void request_working_chain(VolumeId id, TimePoint start_time);
   // Asks the members for the statuses that check_unreported_clients needs.
   void request_client_reports(VolumeId id);
+  // See volume_closure.h. Both ignore a deleted volume.
+  void close_volume(VolumeId id);
+  void reopen_volume(VolumeId id);
   // Ends the wait for other members than `server`, until the next epoch or election.
   void confirm_witness(VolumeId id, NodeId server, Confirmation confirmation);
   // The record of `server` has just been marked as skipped.

@@ -28,6 +28,7 @@ struct ReplicaState {
   bool is_full = false;
   bool has_damage = false;
   bool has_dropped_records = false;
+  bool has_uncommitted_records = false;
   proto::Freshness freshness = proto::FRESHNESS_UNKNOWN;
   LogIndex last_index = 0;
   Epoch prepared_epoch = 0;  // 0 if the replica does not exist.
@@ -58,6 +59,13 @@ struct ChainChange {
 struct Delegation {
   Epoch previous_epoch = 0;
   ServerList members;
+};
+
+// See volume_closure.h.
+struct Closure {
+  Epoch previous_epoch = 0;      // The last active one.
+  Epoch epoch = 0;               // Of the seals. It is never prepared.
+  TimePoint stop_time = kNever;  // When the leader first knew that the chain commits nothing.
 };
 
 // Guest I/O that waits in the last active epoch.
@@ -103,6 +111,7 @@ struct VolumeState {
 
   std::unique_ptr<proto::ChainDecision> decision;  // Reported, and not adopted yet.
   std::unique_ptr<Delegation> delegation;
+  std::unique_ptr<Closure> closure;
   Epoch proposed_epoch = 0;  // The highest of this leadership.
   bool is_sealed = false;    // A change of the last active epoch was started.
   TimePoint activation_time = kDistantPast;

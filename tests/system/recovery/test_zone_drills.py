@@ -30,6 +30,7 @@ class Zone:
     def __init__(self, cluster: Cluster, directory: Path) -> None:
         self.cluster = cluster
         self.directory = directory
+        self.observer_log = directory / "observer.log"
         self.records = [directory / "zone.record",
                         *(directory / f"{shard}.record" for shard in range(SHARD_COUNT))]
         for shard in range(SHARD_COUNT):
@@ -58,13 +59,20 @@ class Zone:
         options = [f"--targets={target}" for target in targets]
         commands = [["drill", "observe", scenario, "--output", self.records[0], "--until-healed"],
                     *map(self.get_record_arguments, range(SHARD_COUNT))]
-        processes = [subprocess.Popen([CATENA, *map(str, command), *options], text=True,
-                                      stdout=subprocess.PIPE, env=self.cluster.environment)
-                     for command in commands]
+        with open(self.observer_log, "w") as log:
+            processes = [subprocess.Popen([CATENA, *map(str, command), *options], text=True,
+                                          stdout=subprocess.PIPE if index else log,
+                                          env=self.cluster.environment)
+                         for index, command in enumerate(commands)]
         try:
             for recorder in processes[1:]:
                 assert "load started\n" in (recorder.stdout or ())
             time.sleep(BASELINE_SECONDS)
+            # The judge ends the baseline at the observer's last sample before the fault. The next
+            # sample may have been requested earlier.
+            sample_count = len(self.read_samples()) + 2
+            wait_until(lambda: len(self.read_samples()) >= sample_count,
+                       "the observer has a sample after the baseline")
             yield
             if targets:
                 processes[0].wait(TIMEOUT_SECONDS)
@@ -72,8 +80,12 @@ class Zone:
             for process in processes:
                 process.send_signal(signal.SIGTERM)
             for process in processes:
-                print(process.communicate(timeout=TIMEOUT_SECONDS)[0])
+                print(process.communicate(timeout=TIMEOUT_SECONDS)[0]
+                      or self.observer_log.read_text())
         assert [process.returncode for process in processes] == [0] * len(processes)
+
+    def read_samples(self) -> list[str]:
+        return self.observer_log.read_text().splitlines()
 
     def judge_run(self, *arguments: object) -> Any:
         result = self.cluster.run("drill", "judge", *arguments, *get_report_options(self.directory),
@@ -90,8 +102,8 @@ class Zone:
 
     def kill_servers(self, servers: list[str]) -> None:
         self.cluster.kill(*servers)
-        wait_until(lambda: self.cluster.get_status()["servers"]["unreachable"] == len(servers),
-                   "the servers are unreachable")
+        wait_until(lambda: f"(targets {len(servers)})" in self.observer_log.read_text(),
+                   "the observer has seen that the servers are unreachable")
         time.sleep(2)
 
 

@@ -226,13 +226,13 @@ def wait_for_space(handle: Any, length: int, offset: int) -> None:
 
 
 def test_failing_connections_are_logged_at_a_bounded_rate(cluster: Cluster) -> None:
-    cluster.run("volume", "create", "data", "--size", "1M", "--read-only")
-    uri = cluster.get_nbd_uri("data")
+    uri = cluster.create_volume("data", MIB)
     start_time = time.monotonic()
     for _ in range(300):
         client = RawClient(uri).open_export()
-        assert client.call(raw_nbd.WRITE, 0, 512, bytes(512)) == errno.EPERM
+        assert client.call(raw_nbd.READ, MIB, 512) == errno.EINVAL
         client.send_request(raw_nbd.DISCONNECT)
         client.socket.close()
+    cluster.stop("gateway-1")  # It writes the rest of its log.
     log = (cluster.directory / "logs/gateway-1.log").read_text()
     assert 0 < log.count("first failed request") <= 21 + 2 * (time.monotonic() - start_time)

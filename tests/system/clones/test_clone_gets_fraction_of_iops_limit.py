@@ -6,8 +6,8 @@ import pytest
 from clone_support import create_parent
 from harness import BLOCK_SIZE
 
-IOPS_LIMIT = 50
-WRITE_COUNT = 150
+IOPS_LIMIT = 5  # The writes are serial, so their latency must be below its inverse.
+WRITE_COUNT = 40
 SECTOR_SIZE = 512
 LIMIT_OPTIONS = ["--iops-limit", IOPS_LIMIT, "--burst-seconds", 1]
 

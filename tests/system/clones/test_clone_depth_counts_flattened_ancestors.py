@@ -1,13 +1,10 @@
 """`volume clone` does not count the ancestors that a flattening has cut off."""
-import time
-
 import pytest
 
 from clone_support import create_parent
 from harness import HEAL_TIMEOUT, require_condition, wait_until
 
 MAX_ANCESTOR_COUNT = 8
-DETACHMENT_SECONDS = 3
 
 
 @pytest.mark.parametrize("keeps_old_snapshot", [True, False], ids=["old_snapshot", "control"])
@@ -22,9 +19,8 @@ def test_clone_with_two_ancestors_is_accepted(cluster, keeps_old_snapshot):
         cluster.run_command("snapshot", "delete", f"{volume}@base")
     cluster.run_command("volume", "flatten", volume)
     require_condition(
-        wait_until(lambda: cluster.run_json("volume", "show", volume)["used_bytes"], HEAL_TIMEOUT),
-        "the flattening has copied nothing")
-    time.sleep(DETACHMENT_SECONDS)
+        wait_until(lambda: not cluster.run_json("volume", "show", volume)["flattening"],
+                   HEAL_TIMEOUT), "the flattening has not ended")
     cluster.run_command("snapshot", "create", f"{volume}@flat")
     cluster.run_command("volume", "clone", f"{volume}@flat", "child")
     cluster.run_command("snapshot", "create", "child@base")

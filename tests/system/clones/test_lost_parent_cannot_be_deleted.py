@@ -2,7 +2,7 @@
 import pytest
 
 from clone_support import PARENT_BLOCK, create_parent, create_separate_clone, read_first_block
-from harness import HELD_REQUEST_TIMEOUT, require_condition, wait_until
+from harness import HEAL_TIMEOUT, HELD_REQUEST_TIMEOUT, require_condition, wait_until
 
 SERVER_COUNT = 6
 
@@ -15,7 +15,7 @@ def lose_parent(cluster, name="parent"):
     cluster.start(*servers)
     require_condition(
         wait_until(lambda: cluster.explain_volume(name).count("(disk_blank)") == len(servers),
-                   HELD_REQUEST_TIMEOUT), "the leader has not seen the blank disks")
+                   HEAL_TIMEOUT), "the leader has not seen the blank disks")
     require_condition(not cluster.try_command("volume", "salvage", name, "--accept-loss"),
                       "a replica of the parent remains")
 

@@ -122,7 +122,7 @@ def test_every_change_is_logged_with_its_caller_and_without_secrets(cluster, wor
     key_file = work_directory / "keys.psk"
     cluster.run("credential", "create", "alice", "--tenant", "default", "--psk-file", key_file)
     AdminApi(cluster).send("DELETE", "/v1/volumes/a%0Ab", headers={"Catena-Caller": "portal"})
-    text = (cluster.directory / f"logs/{cluster.get_status()['config']['leader']}.log").read_text()
+    text = cluster.wait_for_log(cluster.get_status()["config"]["leader"], "does not exist")
     creation, result, deletion, refusal = [
         json.loads(line.split("api_change ")[1]) for line in text.splitlines()
         if "api_change " in line][-4:]
@@ -139,7 +139,7 @@ def test_long_texts_are_truncated_in_the_change_log(cluster):
     cluster.run("volume", "create", "v", "--size", "1M")
     AdminApi(cluster).send("POST", "/v1/volumes/v/attach", {"gateway": "x" * 60_000},
                            headers={"Catena-Caller": "y" * 4000})
-    text = (cluster.directory / f"logs/{cluster.get_status()['config']['leader']}.log").read_text()
+    text = cluster.wait_for_log(cluster.get_status()["config"]["leader"], "invalid node id")
     attachment, refusal = [line for line in text.splitlines() if "api_change " in line][-2:]
     assert "attach_volume" in attachment and len(attachment) < 5000
     assert "invalid node id" in refusal and len(refusal) < 300

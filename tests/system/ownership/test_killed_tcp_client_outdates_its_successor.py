@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import require_condition
+from harness import IO_TIMEOUT, require_condition
 from ownership_support import create_volume, get_arguments, start_writer
 
 
@@ -18,7 +18,7 @@ def test_successor_of_a_killed_vm_writes(cluster, listener, gateway):
     machine = start_writer(cluster, "A", listener)
     for index in range(8):
         require_condition(machine.send_command(f"aio_write -P 1 {2 * index}M 2M")
-                          and machine.wait_for_prompt(1), machine.output)
+                          and machine.wait_for_prompt(IO_TIMEOUT), machine.output)
     time.sleep(0.5)
     machine.process.kill()
     machine.process.wait()

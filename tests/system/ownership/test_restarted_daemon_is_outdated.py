@@ -26,13 +26,14 @@ class QemuProcess:
              "-qmp", f"unix:{monitor_path},server=on,wait=off", "-pidfile", pid_path,
              *["-daemonize"] * is_daemon], stdout=subprocess.DEVNULL)
         cluster.exit_stack.callback(process.wait)
-        require_condition(wait_until(monitor_path.exists, IO_TIMEOUT), f"{name} has no monitor")
+        connection = cluster.exit_stack.enter_context(socket.socket(socket.AF_UNIX))
+        connection.settimeout(IO_TIMEOUT)
+        require_condition(
+            wait_until(lambda: connection.connect_ex(str(monitor_path)) == 0, IO_TIMEOUT),
+            f"{name} has no monitor")
         self.process = process
         self.pid = int(pid_path.read_text())
         cluster.exit_stack.callback(self.kill_process)
-        connection = cluster.exit_stack.enter_context(socket.socket(socket.AF_UNIX))
-        connection.settimeout(IO_TIMEOUT)
-        connection.connect(str(monitor_path))
         self.monitor = connection.makefile("r")
         self.connection = connection
         self.call_monitor("qmp_capabilities", {})

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness import BLOCK_SIZE, require_condition, wait_until
+from harness import BLOCK_SIZE, IO_TIMEOUT, require_condition, wait_until
 
 CHUNK_BLOCK_COUNT = 256
 
@@ -19,18 +19,20 @@ pytestmark = pytest.mark.loop_device
 def move_store_to_nbdfuse(cluster, server):
     """Returns the nbdkit process that serves the store of `server`."""
     store_path = cluster.get_store_path(server)
-    image_path, socket_path, mount_path = (
-        cluster.directory / f"{server}.{suffix}" for suffix in ("image", "socket", "mount"))
+    image_path, socket_path, pid_path, mount_path = (
+        cluster.directory / f"{server}.{suffix}" for suffix in ("image", "socket", "pid", "mount"))
     cluster.stop(server)
     store_path.rename(image_path)
     mount_path.mkdir()
-    nbdkit = subprocess.Popen(["nbdkit", "-f", "-U", socket_path, "file", image_path])
+    nbdkit = subprocess.Popen(["nbdkit", "-f", "-U", socket_path, "-P", pid_path, "file",
+                               image_path])
     cluster.exit_stack.callback(nbdkit.kill)
-    require_condition(wait_until(socket_path.exists, 10), "nbdkit has not started")
+    require_condition(wait_until(pid_path.exists, IO_TIMEOUT), "nbdkit does not listen")
     nbdfuse = subprocess.Popen(["nbdfuse", mount_path / "store", "--unix", socket_path])
     cluster.exit_stack.callback(nbdfuse.wait, 30)
     cluster.exit_stack.callback(subprocess.run, ["umount", "--lazy", mount_path])
-    require_condition(wait_until((mount_path / "store").exists, 10), "nbdfuse has not started")
+    require_condition(wait_until((mount_path / "store").exists, IO_TIMEOUT),
+                      "nbdfuse has not started")
     store_path.symlink_to(mount_path / "store")
     cluster.exit_stack.callback(cluster.kill, server)
     cluster.start(server)

@@ -222,6 +222,7 @@ def test_tenant_manages_its_volumes_and_credentials_until_its_token_is_revoked(c
     assert acme.send("GET", "/v1/volumes").status == 401
     assert "revoked" in acme.run_failing("volume", "delete", "acme.db")
     assert acme.send("GET", "/v1/volumes", authorization="Bearer catena-" + "0" * 64).status == 401
+    cluster.stop(*cluster.get_node_ids("config"))  # They write the rest of their logs.
     log = "".join(path.read_text() for path in cluster.directory.glob("logs/config-*.log"))
     entries = [json.loads(line.partition("api_change ")[2]) for line in log.splitlines()
                if "api_change " in line]

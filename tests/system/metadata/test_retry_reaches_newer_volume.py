@@ -9,7 +9,9 @@ import threading
 
 import pytest
 
-from harness import CATENA_BINARY, COMMAND_TIMEOUT, make_block, require_condition, wait_until
+from admin_api import AdminApi
+from harness import (CATENA_BINARY, COMMAND_TIMEOUT, IO_TIMEOUT, make_block, require_condition,
+                     wait_until)
 from metadata_support import connect_admin_api, list_volume_names
 
 VOLUME_SIZE = 4 << 20
@@ -58,13 +60,17 @@ def test_command_changes_only_the_volume_that_it_first_reached(cluster, operatio
     cluster.run_command("tenant", "create", "bob")
     cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE)
 
+    api = AdminApi(cluster)
+    leader_address = api.get_address()
+
     def has_taken_effect():
+        """Starts no process, because the proxy calls it within the timeout of a TLS handshake."""
+        while (response := api.send("GET", "/v1/volumes", address=leader_address)).status == 503:
+            pass
         return not any(volume["tenant"] == "default" and not volume["read_only"]
                        and volume["size_bytes"] == VOLUME_SIZE
-                       for volume in cluster.run_json("volume", "list"))
+                       for volume in response.parse_json()["volumes"])
 
-    leader = cluster.run_json("status")["config"]["leader"]
-    leader_address = cluster.get_node(leader)["admin_address"]
     proxy = ReplyDroppingProxy(leader_address, has_taken_effect if is_reply_lost else lambda: False)
     cluster.exit_stack.callback(proxy.listener.close)
     cluster_file = cluster.directory / "proxied.toml"
@@ -76,7 +82,8 @@ def test_command_changes_only_the_volume_that_it_first_reached(cluster, operatio
                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     cluster.exit_stack.callback(command.kill)
 
-    require_condition(wait_until(has_taken_effect, 8), f"the first {operation} was not committed")
+    require_condition(wait_until(has_taken_effect, IO_TIMEOUT),
+                      f"the first {operation} was not committed")
     if operation != "delete":
         cluster.run_command("volume", "delete", "v", "--force")
     cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE, "--tenant", "bob")
@@ -108,7 +115,8 @@ def test_repetition_without_idempotency_key_keeps_newer_volume(cluster, tenant, 
     cluster.run_command("tenant", "create", "bob")
     cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE)
     first_leader = send_deletion()[0]
-    require_condition(wait_until(lambda: not list_volume_names(cluster), 8), "v was not deleted")
+    require_condition(wait_until(lambda: not list_volume_names(cluster), IO_TIMEOUT),
+                      "v was not deleted")
     if does_leader_fail:
         cluster.kill(first_leader)
     cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE, "--tenant", tenant)

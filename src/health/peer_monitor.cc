@@ -14,6 +14,7 @@ namespace catena {
 namespace {
 
 constexpr int kTicksPerTolerance = 4;
+constexpr int kTicksPerWait = 4;
 constexpr Duration kMaxTickInterval = 50ms;
 constexpr double kProbesPerSecond = 500;
 constexpr double kProbeBurst = 100;
@@ -80,8 +81,8 @@ Duration PeerMonitor::get_running_time() const {
 }
 
 PeerMonitor::Peer& PeerMonitor::get_peer(NodeId server) {
-  start_short_ticks();
   const Duration now = get_running_time();
+  request_tick(now + kEvidenceLifetime);
   Peer& peer = peers_.try_emplace(server, Peer{.message_time = now}).first->second;
   peer.request_time = now;
   return peer;
@@ -93,6 +94,7 @@ void PeerMonitor::probe_peer(NodeId server) {
     peer.next_probe_time = peer.send_time + (tolerance_ / kTicksPerTolerance);
   }
   send_due_probe(server, peer, peer.request_time);
+  request_tick(get_due_time(peer, peer.request_time));
 }
 
 bool PeerMonitor::watch_peer(NodeId server, Duration wait) {
@@ -102,6 +104,7 @@ bool PeerMonitor::watch_peer(NodeId server, Duration wait) {
   if (is_new) {
     peer.message_time = now - wait;
   }
+  request_tick(get_due_time(peer, now));
   return is_new;
 }
 
@@ -138,6 +141,7 @@ void PeerMonitor::handle_message(NodeId sender, MessageType type, const Buffer& 
     // The outage is over, and says nothing about the peer's speed.
     peer.probe_start.reset();
     peer.past_lag = 0ns;
+    request_tick(now);
   }
   peer.message_time = now;
   peer.silence_start.reset();
@@ -163,11 +167,13 @@ bool PeerMonitor::handle_connection_closed(NodeId server) {
   if (std::exchange(peer.is_closed, true)) {
     return false;
   }
-  start_short_ticks();
   // One probe tells a lost connection from a lost server.
   peer.send_time = Duration::min() / 2;
   peer.next_probe_time = get_running_time();
-  if (get_running_time() - report_time_ >= get_tick_interval()) {
+  request_tick(get_running_time() + get_tick_interval());
+  // The leader knows of a silent peer already.
+  if (get_running_time() - report_time_ >= get_tick_interval() &&
+      !is_silent(peer, get_running_time())) {
     send_report();
   }
   return true;
@@ -179,16 +185,54 @@ void PeerMonitor::stop_timer() {
   tick_time_ = TimePoint::max();
 }
 
-void PeerMonitor::start_timer(Duration interval) {
-  tick_time_ = loop_.get_time() + interval;
-  tick_timer_.start(interval, [this] { handle_tick(); });
+void PeerMonitor::request_tick(Duration due_time) {
+  const Duration delay = std::clamp<Duration>(
+      std::max(due_time, last_tick_time_ + get_tick_interval()) - get_running_time(), 0ns,
+      kEvidenceLifetime);
+  if (const TimePoint time = loop_.get_time() + delay; time < tick_time_) {
+    tick_time_ = time;
+    tick_timer_.start(delay, [this] { handle_tick(); });
+  }
 }
 
-void PeerMonitor::start_short_ticks() {
-  if (std::exchange(is_idle_, false)) {
-    stop_timer();
-    start_timer(get_tick_interval());
+void PeerMonitor::schedule_tick(Duration now) {
+  if (tick_time_ <= loop_.get_time()) {
+    return;  // Answers in every iteration of the loop would postpone that tick without end.
   }
+  stop_timer();
+  if (peers_.empty() && !has_reported_peers_) {
+    return;
+  }
+  Duration due_time = std::min(last_tick_time_ + kEvidenceLifetime, get_report_time(now));
+  for (const auto& [server, peer] : peers_) {
+    due_time = std::min(due_time, get_due_time(peer, now));
+  }
+  request_tick(due_time);
+}
+
+Duration PeerMonitor::get_due_time(const Peer& peer, Duration now) const {
+  // A lag that was reported must also be withdrawn promptly.
+  if (peer.reported_lag >= tolerance_ && !peer.silence_start) {
+    return last_tick_time_;
+  }
+  if (!peer.probe_start && !peer.is_closed) {
+    const Duration watch_time =
+        std::max(peer.message_time + get_watch_delay(), peer.send_time + silence_timeout_);
+    return std::min(peer.next_probe_time.value_or(Duration::max()),
+                    std::max(watch_time, now) < peer.watch_end ? watch_time : Duration::max());
+  }
+  const Duration resend_interval = std::min(silence_timeout_, kEvidenceLifetime);
+  Duration due_time = last_tick_time_ + (resend_interval / kTicksPerWait);
+  if (peer.next_probe_time) {
+    due_time = std::min(due_time, peer.send_time + resend_interval);
+  }
+  // A pause of this process between two ticks adds to the wait, so it must be a small part of it.
+  if (peer.probe_start && !is_silent(peer, now)) {
+    const Duration time = std::max(last_tick_time_, *peer.probe_start);
+    due_time = std::min(
+        due_time, time + std::max(get_tick_interval(), (time - *peer.probe_start) / kTicksPerWait));
+  }
+  return due_time;
 }
 
 void PeerMonitor::handle_tick() {
@@ -199,17 +243,12 @@ void PeerMonitor::handle_tick() {
     const bool has_answered = !peer.is_closed && !peer.probe_start;
     return now - peer.request_time > (has_answered ? 2 * kEvidenceLifetime : kSilentPeerLifetime);
   });
-  const double decay =
-      std::exp(-to_seconds(now - std::exchange(decay_time_, now)) / to_seconds(kEvidenceLifetime));
+  const double decay = std::exp(-to_seconds(now - std::exchange(last_tick_time_, now)) /
+                                to_seconds(kEvidenceLifetime));
   update_reference(now);
-  is_idle_ = !has_reported_peers_;
   for (auto& [server, peer] : peers_) {
     peer.past_lag = from_seconds(to_seconds(peer.past_lag) * decay);
     send_due_probe(server, peer, now);
-    is_idle_ &= !peer.probe_start && !peer.next_probe_time && now >= peer.watch_end;
-  }
-  if (!peers_.empty() || has_reported_peers_) {
-    start_timer(is_idle_ ? kEvidenceLifetime : get_tick_interval());
   }
   report_changes(now);
 }
@@ -327,22 +366,37 @@ Duration PeerMonitor::get_lag(const Peer& peer, Duration now) const {
   return std::max(std::min(peer.past_lag + excess, kMaxPastLag * tolerance_), excess);
 }
 
-void PeerMonitor::report_changes(Duration now) {
+Duration PeerMonitor::get_report_time(Duration now) const {
   int lagging_count = 0;
-  bool has_change = false;
+  Duration change_time = Duration::max();
   for (const auto& [server, peer] : peers_) {
     const Duration lag = get_lag(peer, now);
     lagging_count += static_cast<int>(lag >= tolerance_ / kTicksPerTolerance || peer.is_closed);
-    has_change |= lag >= std::max(tolerance_ / 2, peer.reported_lag * 3 / 2) ||
-                  (lag >= tolerance_) != (peer.reported_lag >= tolerance_);
+    // The lag of such a peer starts again with each attempt to connect, which is no change.
+    if (peer.is_closed && is_silent(peer, now)) {
+      continue;
+    }
+    const bool was_tolerated = peer.reported_lag < tolerance_;
+    const Duration next_lag = std::clamp(peer.reported_lag * 3 / 2, tolerance_ / 2,
+                                         was_tolerated ? tolerance_ : Duration::max());
+    if (lag >= next_lag || (lag < tolerance_ && !was_tolerated)) {
+      change_time = now;
+    } else if (peer.probe_start) {
+      change_time = std::min(change_time, now + next_lag - lag);
+    }
   }
   // In a large fault every observer has many such peers, and the leader must not be flooded.
-  const Duration interval =
-      has_change ? std::min(get_tick_interval() * (lagging_count / 4), kHealthReportInterval)
-                 : kHealthReportInterval;
-  if ((lagging_count != 0 || has_reported_peers_) && now - report_time_ >= interval) {
+  const Duration min_time = report_time_ + (get_tick_interval() * (lagging_count / 4));
+  return std::min(std::max(change_time, min_time), lagging_count != 0 || has_reported_peers_
+                                                       ? report_time_ + kHealthReportInterval
+                                                       : Duration::max());
+}
+
+void PeerMonitor::report_changes(Duration now) {
+  if (now >= get_report_time(now)) {
     send_report();
   }
+  schedule_tick(now);
 }
 
 void PeerMonitor::send_report() {

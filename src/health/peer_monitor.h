@@ -16,7 +16,8 @@ namespace catena {
 // data lane. Other peers have no state and get no probes.
 //
 // A peer's lag is the time by which its recent probes were later than those of the other peers.
-// Time in which this process does not run is not counted, so its own pause accuses nobody.
+// Time in which this process does not run is not counted, so its own pause accuses nobody. Late
+// ticks measure that time, so they are frequent only while a recent probe is unanswered.
 class PeerMonitor {
  public:
   using Reporter = std::function<void(proto::HealthReport)>;
@@ -77,8 +78,10 @@ class PeerMonitor {
   [[nodiscard]] Duration get_running_time() const;
   Peer& get_peer(NodeId server);
   void stop_timer();
-  void start_timer(Duration interval);
-  void start_short_ticks();
+  // Makes the next tick run at `due_time` or earlier, but a tick interval after the last one.
+  void request_tick(Duration due_time);
+  void schedule_tick(Duration now);
+  [[nodiscard]] Duration get_due_time(const Peer& peer, Duration now) const;
   void handle_tick();
   void send_due_probe(NodeId server, Peer& peer, Duration now);
   void send_probe(NodeId server, Peer& peer, Duration now);
@@ -88,6 +91,8 @@ class PeerMonitor {
   [[nodiscard]] bool is_silent(const Peer& peer, Duration now) const;
   [[nodiscard]] Duration get_excess_wait(const Peer& peer, Duration now) const;
   [[nodiscard]] Duration get_lag(const Peer& peer, Duration now) const;
+  // Returns the earliest time at which a report can be due unless a message arrives.
+  [[nodiscard]] Duration get_report_time(Duration now) const;
   void report_changes(Duration now);
 
   EventLoop& loop_;
@@ -103,10 +108,9 @@ class PeerMonitor {
   const TimePoint start_time_;
   TimePoint tick_time_ = TimePoint::max();  // When the next tick is due.
   Duration lost_time_{};                    // The sum of the ticks' delays.
-  Duration decay_time_{};
+  Duration last_tick_time_{};
   Duration report_time_ = Duration::min() / 2;
   bool has_reported_peers_ = false;
-  bool is_idle_ = true;  // No peer needs a probe, so ticks are rare.
   Timer tick_timer_;
 };
 

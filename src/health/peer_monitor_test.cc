@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "health/report_timing.h"
 #include "sim/runtime/process.h"
 #include "wire/message_type.h"
 
@@ -48,11 +49,22 @@ class PeerMonitorTest : public testing::Test {
     monitor_.handle_message(server, MessageType::kPong, {});
   }
 
+  // Returns the iterations of the loop in `duration`.
+  std::int64_t count_wakeups(Duration duration) {
+    sim::SimulatedLoop& loop = world_.get_loop();
+    loop.get_costs().iteration = 1ns;
+    const Duration consumed_time = loop.get_consumed_time();
+    world_.run_for(duration);
+    return (loop.get_consumed_time() - consumed_time) / 1ns;
+  }
+
   sim::World world_{1};
   DiscardingTransport transport_;
   Duration reported_lag_{};
+  int report_count_ = 0;
   PeerMonitor monitor_{
       world_.get_loop(), transport_, 1s, [this](const proto::HealthReport& report) {
+        ++report_count_;
         reported_lag_ = report.peers().empty() ? 0ns : Duration(report.peers(0).lag_ns());
       }};
 };
@@ -104,6 +116,42 @@ TEST_F(PeerMonitorTest, WaitBeforeAWatchCountsAsSilence) {
   EXPECT_FALSE(monitor_.is_unreachable(kSuspect));
   world_.run_for(200ms);
   EXPECT_TRUE(monitor_.is_unreachable(kSuspect));
+}
+
+TEST_F(PeerMonitorTest, LagIsReportedWhenItReachesTheTolerance) {
+  monitor_.probe_peer(kSuspect);
+  world_.run_for(kTolerance + (2 * monitor_.get_tick_interval()));
+  EXPECT_GE(reported_lag_, kTolerance);
+}
+
+TEST_F(PeerMonitorTest, OwnPauseIsNoLag) {
+  monitor_.watch_peer(kSuspect);
+  world_.run_for(kTolerance);
+  monitor_.probe_peer(kSuspect);
+  world_.get_loop().pause(2 * kTolerance);
+  world_.run_for((2 * kTolerance) + 1ms);
+  monitor_.send_report();
+  EXPECT_LT(reported_lag_, kTolerance / 2);
+}
+
+TEST_F(PeerMonitorTest, LostPeersCostOnlyThePeriodicReports) {
+  constexpr std::uint32_t kPeerCount = 3;
+  const auto close_connections = [this] {
+    for (std::uint32_t number = 10; number < 10 + kPeerCount; ++number) {
+      monitor_.watch_peer(make_node_id(Role::kStorage, number));
+      monitor_.handle_connection_closed(make_node_id(Role::kStorage, number));
+    }
+  };
+  close_connections();
+  world_.run_for(2s);
+  report_count_ = 0;
+  std::int64_t wakeup_count = 0;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    close_connections();
+    wakeup_count += count_wakeups(2s);
+  }
+  EXPECT_NEAR(report_count_, 4s / kHealthReportInterval, 1);
+  EXPECT_LE(wakeup_count, report_count_ + 4);
 }
 
 TEST_F(PeerMonitorTest, UnansweredProbeIsRepeated) {

@@ -5,8 +5,9 @@
 namespace catena {
 
 void ConnectionKeeper::keep_connection(NodeId server) {
-  const bool is_due = (std::to_underlying(server) + round_) % kRoundsPerCheck == 0;
-  if ((!is_due && connected_servers_.contains(server)) || !queued_servers_.insert(server).second) {
+  const auto entry = check_rounds_.find(server);
+  if ((entry != check_rounds_.end() && round_ < entry->second) ||
+      !queued_servers_.insert(server).second) {
     return;
   }
   queue_.push_back(server);
@@ -15,14 +16,22 @@ void ConnectionKeeper::keep_connection(NodeId server) {
   }
 }
 
+void ConnectionKeeper::handle_message(NodeId server) {
+  if (const auto entry = check_rounds_.find(server); entry != check_rounds_.end()) {
+    entry->second = round_ + kRoundsPerCheck;
+  }
+}
+
 void ConnectionKeeper::check_batch() {
   for (std::size_t count = 0; count < kBatchSize && !queue_.empty(); ++count, queue_.pop_front()) {
     const NodeId server = queue_.front();
     queued_servers_.erase(server);
     if (transport_.connect(server, Lane::kData)) {
-      connected_servers_.insert(server);
+      // Each server has its own phase, which spreads the checks over the rounds.
+      check_rounds_[server] =
+          round_ + kRoundsPerCheck - ((std::to_underlying(server) + round_) % kRoundsPerCheck);
     } else {
-      connected_servers_.erase(server);
+      check_rounds_.erase(server);
     }
   }
   if (!queue_.empty()) {

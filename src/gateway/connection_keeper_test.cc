@@ -46,6 +46,19 @@ TEST_F(ConnectionKeeperTest, ChecksOneBatchAtATimeAndQueuesEachServerOnce) {
   EXPECT_EQ(std::set(servers.begin(), servers.end()).size(), servers.size());
 }
 
+TEST_F(ConnectionKeeperTest, ChecksAConnectionOnlyAfterItsMessagesHaveStopped) {
+  const NodeId server = make_node_id(Role::kStorage, 3);
+  run_round();
+  for (std::uint32_t round = 0; round < 2 * ConnectionKeeper::kRoundsPerCheck; ++round) {
+    keeper_.handle_message(server);
+    EXPECT_THAT(run_round(), testing::Not(testing::Contains(server)));
+  }
+  for (std::uint32_t round = 2; round < ConnectionKeeper::kRoundsPerCheck; ++round) {
+    run_round();
+  }
+  EXPECT_THAT(run_round(), testing::Contains(server));
+}
+
 TEST_F(ConnectionKeeperTest, RetriesAClosedConnectionInEveryRound) {
   const NodeId server = make_node_id(Role::kStorage, 3);
   run_round();

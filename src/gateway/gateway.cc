@@ -346,6 +346,7 @@ VolumeClient* Gateway::find_client(VolumeId volume) const {
 void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buffer body) {
   if (get_role(sender) == Role::kStorage) {
     monitor_.get_peers().handle_message(sender, type, body);
+    connection_keeper_.handle_message(sender);
     handle_storage_message(sender, type, std::move(body));
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kLeaseRevocation) {
     handle_lease_revocation(sender, std::move(body));

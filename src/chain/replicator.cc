@@ -67,7 +67,9 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
     missing_record_resend_count_ = progress.resend_count;
     request_commit_message(true);
   }
-  if (progress.needs_reply != 0) {
+  if (progress.needs_reply == kSingleHop) {
+    commit_need_ = std::max(commit_need_, CommitNeed::kSample);
+  } else if (progress.needs_reply != 0) {
     must_probe_successor_ = true;
     request_commit_message(true);
   }
@@ -99,7 +101,7 @@ void Replicator::handle_commit(const Commit& commit) {
       }
     }
   }
-  request_commit_message(commit.is_urgent != 0);
+  request_commit_message(commit.is_urgent != 0 && commit.is_urgent != kSingleHop);
   schedule_flush();
 }
 
@@ -377,33 +379,33 @@ void Replicator::flush() {
   }
   if (const CommitNeed need = std::exchange(commit_need_, CommitNeed::kNone);
       need != CommitNeed::kNone && !position_.is_head()) {
-    send_commit(need == CommitNeed::kUrgent || !may_allocate());
+    send_commit(may_allocate() ? need : CommitNeed::kUrgent);
   }
   if (syncing_index_ < log_.get_last_index()) {
     start_sync();
   }
-  bool needs_reply = std::exchange(must_probe_successor_, false);
+  std::uint8_t needs_reply = std::exchange(must_probe_successor_, false) ? 1 : 0;
   if (position_.is_tail()) {
     return;
   }
   if (forward_new_records() && context_.forwarding.take_sample(context_.loop.get_time())) {
     sample_time_ = context_.loop.get_time();
-    needs_reply = true;
+    needs_reply = needs_reply == 0 ? kSingleHop : needs_reply;
   }
   send_progress(needs_reply);
 }
 
-void Replicator::send_progress(bool needs_reply) {
+void Replicator::send_progress(std::uint8_t needs_reply) {
   Progress progress = make_progress();
-  progress.needs_reply = needs_reply ? 1 : 0;
-  if (needs_reply || progress.durable_index > sent_durable_index_) {
+  progress.needs_reply = needs_reply;
+  if (needs_reply != 0 || progress.durable_index > sent_durable_index_) {
     sent_durable_index_ = progress.durable_index;
     context_.transport.send(position_.get_successor(), Lane::kData, MessageType::kProgress,
                             get_object_bytes(progress));
   }
 }
 
-void Replicator::send_commit(bool is_urgent) {
+void Replicator::send_commit(CommitNeed need) {
   // Silence until the successor has answered tells the head that the chain is not yet complete.
   if (!position_.is_tail() && !successor_state_) {
     return;
@@ -416,7 +418,9 @@ void Replicator::send_commit(bool is_urgent) {
                 .probe_number = probe_number_,
                 .may_allocate = static_cast<std::uint8_t>(may_allocate()),
                 .refuses_trims = static_cast<std::uint8_t>(refuses_trims()),
-                .is_urgent = static_cast<std::uint8_t>(is_urgent),
+                .is_urgent = need == CommitNeed::kSample
+                                 ? kSingleHop
+                                 : static_cast<std::uint8_t>(need == CommitNeed::kUrgent),
                 .is_space_expected = static_cast<std::uint8_t>(is_space_expected())};
   if (successor_state_) {
     commit.credit_limit = std::min(commit.credit_limit, successor_state_->credit_limit);
@@ -428,7 +432,7 @@ void Replicator::send_commit(bool is_urgent) {
   }
   const auto hop_count = std::ssize(position_.members) - 1;
   context_.commit_queue.add(position_.get_predecessor(), commit,
-                            is_urgent ? 0ns : kMaxCommitDelay / hop_count);
+                            need == CommitNeed::kDelayable ? kMaxCommitDelay / hop_count : 0ns);
 }
 
 }  // namespace catena

@@ -84,7 +84,7 @@ class Replicator {
   [[nodiscard]] bool is_space_known(std::uint32_t probe_number);
 
  private:
-  enum class CommitNeed : std::uint8_t { kNone, kDelayable, kUrgent };
+  enum class CommitNeed : std::uint8_t { kNone, kDelayable, kSample, kUrgent };
 
   [[nodiscard]] Progress make_progress() const;
   [[nodiscard]] bool may_allocate_locally() const;
@@ -106,8 +106,8 @@ class Replicator {
   void request_commit_message(bool is_urgent);
   void schedule_flush();
   void flush();
-  void send_progress(bool needs_reply);
-  void send_commit(bool is_urgent);
+  void send_progress(std::uint8_t needs_reply);
+  void send_commit(CommitNeed need);
 
   ChainContext& context_;
   const ChainPosition& position_;

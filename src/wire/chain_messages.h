@@ -12,6 +12,10 @@
 
 namespace catena {
 
+// A value of `needs_reply` and `is_urgent` for the sample of a round trip, which the receiver does
+// not pass on. Version 0.3.0 takes it for 1.
+inline constexpr std::uint8_t kSingleHop = 2;
+
 // From a member to its successor, on Lane::kData, alone or in front of a record.
 struct Progress {
   VolumeId volume = 0;

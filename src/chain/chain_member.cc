@@ -11,6 +11,8 @@
 namespace catena {
 namespace {
 
+// Ticks start when a wait has lasted this long.
+constexpr Duration kTickDelay = 50ms;
 constexpr std::uint64_t kMaxRetryTickInterval = 8;
 constexpr Duration kIdleCreditTimeout = 1s;
 // Longer than the interval at which a waiting gateway resends through each member.
@@ -20,13 +22,20 @@ constexpr std::size_t kMaxRelayQueueBytes = 4 * kMiB;
 
 }  // namespace
 
+bool StallDetector::observe_wait(bool is_waiting, std::uint64_t progress, TimePoint now) {
+  if (is_waiting && progress == progress_ && tick_count_ != 0) {
+    return true;
+  }
+  progress_ = progress;
+  start_time_ = now;
+  retry_time_ = now;
+  tick_count_ = is_waiting ? 1 : 0;
+  return false;
+}
+
 bool StallDetector::update(bool is_waiting, std::uint64_t progress, TimePoint now,
                            Duration min_retry_interval) {
-  if (!is_waiting || progress != progress_ || tick_count_ == 0) {
-    progress_ = progress;
-    start_time_ = now;
-    retry_time_ = now;
-    tick_count_ = is_waiting ? 1 : 0;
+  if (!observe_wait(is_waiting, progress, now)) {
     return false;
   }
   ++tick_count_;
@@ -47,8 +56,9 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
                     if (sequencer_) {
                       sequencer_->admit_requests();
                     }
+                    schedule_ticks();
                   }),
-      reader_(context, position_, log, replicator_, repairer) {
+      reader_(context, position_, log, replicator_, repairer, [this] { schedule_ticks(); }) {
   // Every member has just prepared this epoch, although it may have been down until then.
   for (const NodeId member : position_.members) {
     context_.transport.reset_connection_backoff(member);
@@ -76,7 +86,7 @@ void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer paylo
   if (!is_map_full()) {
     sequencer_->handle_request(sender, request, std::move(payload));
   }
-  start_ticks();
+  schedule_ticks();
 }
 
 void ChainMember::handle_ownership_request(NodeId sender, OwnershipHandler::Request request) {
@@ -85,7 +95,7 @@ void ChainMember::handle_ownership_request(NodeId sender, OwnershipHandler::Requ
     if (!is_map_full()) {
       ownership_->handle_request(sender, std::move(request));
     }
-    start_ticks();
+    schedule_ticks();
   } else if (!start_relay(sender)) {
     return;
   } else if (const auto* session_request = std::get_if<SessionRequest>(&request)) {
@@ -133,7 +143,7 @@ void ChainMember::handle_snapshot_request(NodeId sender, proto::SnapshotRequest 
   if (snapshots_ && context_.is_format_3_enabled()) {
     snapshots_->handle_request(sender, std::move(request));
     sequencer_->admit_requests();
-    start_ticks();
+    schedule_ticks();
   }
 }
 
@@ -141,13 +151,13 @@ void ChainMember::handle_progress(NodeId sender, const Progress& progress,
                                   std::optional<Record> record) {
   if (sender == position_.get_predecessor()) {
     unanswered_relay_time_.reset();
-    if (progress.needs_reply != 0 && !position_.is_tail()) {
+    if (progress.needs_reply == 1 && !position_.is_tail()) {
       unanswered_probe_time_ = context_.loop.get_time();
     }
     if (!is_map_full()) {
       replicator_.handle_progress(progress, std::move(record));
     }
-    start_ticks();
+    schedule_ticks();
   }
 }
 
@@ -161,19 +171,20 @@ void ChainMember::handle_commit(NodeId sender, const Commit& commit) {
 void ChainMember::handle_lease_grant(NodeId sender, const Lease& lease) {
   if (position_.has_member(sender)) {
     reader_.handle_lease_grant(sender, lease);
+    schedule_ticks();
   }
 }
 
 void ChainMember::handle_volume_update() {
   if (sequencer_ && has_waiting_writes()) {
     sequencer_->admit_requests();
-    start_ticks();
+    schedule_ticks();
   }
 }
 
 void ChainMember::handle_connection_closed(NodeId peer, Lane lane) {
   if (lane == Lane::kData && peer == position_.get_successor() &&
-      (is_ticking_ || !replicator_.has_credit(0))) {
+      (is_ticking_ || tick_timer_.is_running() || !replicator_.has_credit(0))) {
     count_probe("chain.probe_after_close");
     replicator_.probe_chain();
   } else if (lane == Lane::kControl && position_.has_member(peer)) {
@@ -185,22 +196,13 @@ bool ChainMember::handle_tick(TimePoint now) {
   if (snapshots_) {
     snapshots_->handle_tick(now);
   }
-  const auto is_recent = [now](const std::optional<TimePoint>& time) {
-    return time && now - *time < kForwardingWindow;
-  };
-  const bool is_waiting = has_waiting_writes() || is_recent(unanswered_relay_time_) ||
-                          is_recent(unanswered_probe_time_);
-  const bool holds_credit =
-      sequencer_ && replicator_.has_requested_credit() && log_.get_records().empty();
-  if (write_stall_.update(is_waiting, log_.get_commit_index(), now, context_.min_retry_interval) &&
+  const bool has_wait = is_waiting(now);
+  if (write_stall_.update(has_wait, log_.get_commit_index(), now, context_.min_retry_interval) &&
       get_write_stall_duration(now) > 0ns) {
     replicator_.probe_chain();
   }
-  // On a saturated link, a request that is withdrawn before its answer would never be granted.
-  const bool awaits_credit = holds_credit && is_waiting &&
-                             replicator_.is_credit_request_pending() && !has_unreachable_member();
   // Chains that each hold part of the credit that they need would otherwise wait for each other.
-  if (idle_credit_.update(holds_credit && !awaits_credit, log_.get_commit_index(), now,
+  if (idle_credit_.update(has_idle_credit(has_wait), log_.get_commit_index(), now,
                           context_.min_retry_interval) &&
       idle_credit_.get_stall_duration(now) >= kIdleCreditTimeout) {
     replicator_.release_credit();
@@ -217,7 +219,8 @@ bool ChainMember::handle_tick(TimePoint now) {
   if (context_.request_memory.must_release(lease_stall_.get_stall_duration(now))) {
     reader_.refuse_fetched_reads();
   }
-  is_ticking_ = is_waiting || holds_credit || reader_.is_waiting_for_lease();
+  is_ticking_ = get_tick_deadline() <= now;
+  schedule_ticks();
   return is_ticking_;
 }
 
@@ -239,18 +242,35 @@ bool ChainMember::has_waiting_writes() const {
                         snapshots_->has_queued_request());
 }
 
+bool ChainMember::is_waiting(TimePoint now) const {
+  const auto is_recent = [now](const std::optional<TimePoint>& time) {
+    return time && now - *time < kForwardingWindow;
+  };
+  return has_waiting_writes() || is_recent(unanswered_relay_time_) ||
+         is_recent(unanswered_probe_time_);
+}
+
+// On a saturated link, a request that is withdrawn before its answer would never be granted.
+bool ChainMember::has_idle_credit(bool is_waiting) const {
+  return sequencer_ && replicator_.has_requested_credit() && log_.get_records().empty() &&
+         (!is_waiting || !replicator_.is_credit_request_pending() || has_unreachable_member());
+}
+
 bool ChainMember::has_unreachable_member() const {
   return std::ranges::any_of(position_.members, [this](NodeId member) {
     return context_.host.get_peer_monitor().is_unreachable(member);
   });
 }
 
-// Excludes the time that a commit may have spent in the CommitQueues of the later members.
-Duration ChainMember::get_write_stall_duration(TimePoint now) const {
+// Returns the time that a commit may spend in the CommitQueues of the later members.
+Duration ChainMember::get_allowed_commit_delay() const {
   const bool is_delayable =
       !log_.get_records().empty() && replicator_.is_commit_delayable() && !is_short_of_space();
-  return std::max(0ns,
-                  write_stall_.get_stall_duration(now) - (is_delayable ? kMaxCommitDelay : 0ns));
+  return is_delayable ? kMaxCommitDelay : 0ns;
+}
+
+Duration ChainMember::get_write_stall_duration(TimePoint now) const {
+  return std::max(0ns, write_stall_.get_stall_duration(now) - get_allowed_commit_delay());
 }
 
 bool ChainMember::start_relay(NodeId sender) {
@@ -259,15 +279,42 @@ bool ChainMember::start_relay(NodeId sender) {
   }
   count_probe("chain.write_relayed");
   unanswered_relay_time_ = context_.loop.get_time();
-  start_ticks();
+  schedule_ticks();
   return context_.transport.get_queued_bytes(position_.members.front(), Lane::kData) <=
          kMaxRelayQueueBytes;
 }
 
-void ChainMember::start_ticks() {
-  if (!std::exchange(is_ticking_, true)) {
-    context_.host.start_ticks(position_.volume);
+TimePoint ChainMember::get_tick_deadline() const {
+  return std::min({write_stall_.get_deadline(kTickDelay + get_allowed_commit_delay()),
+                   lease_stall_.get_deadline(kTickDelay),
+                   idle_credit_.get_deadline(kTickDelay + kIdleCreditTimeout)});
+}
+
+void ChainMember::schedule_ticks() {
+  if (is_ticking_) {
+    return;
   }
+  const TimePoint now = context_.loop.get_time();
+  const bool has_wait = is_waiting(now);
+  write_stall_.observe_wait(has_wait, log_.get_commit_index(), now);
+  idle_credit_.observe_wait(has_idle_credit(has_wait), log_.get_commit_index(), now);
+  lease_stall_.observe_wait(reader_.is_waiting_for_lease(), reader_.get_progress(), now);
+  // A delayed commit that is now awaited gets as much time as any other.
+  const TimePoint deadline =
+      std::max(get_tick_deadline(), std::min(tick_deadline_, now + kTickDelay));
+  if (std::exchange(tick_deadline_, deadline) == deadline) {
+    return;
+  }
+  if (deadline == TimePoint::max()) {
+    tick_timer_.cancel();
+    return;
+  }
+  tick_timer_.start(deadline - now, [this] {
+    count_probe("chain.wait_overdue");
+    tick_deadline_ = TimePoint::max();
+    is_ticking_ = true;
+    context_.host.start_ticks(position_.volume);
+  });
 }
 
 }  // namespace catena

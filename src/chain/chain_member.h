@@ -13,10 +13,16 @@ namespace catena {
 // Notices that work is waiting while a progress counter stands still.
 class StallDetector {
  public:
+  // Records the start or the end of a wait. Returns whether the same wait continues.
+  bool observe_wait(bool is_waiting, std::uint64_t progress, TimePoint now);
   // Call once per tick. Returns whether the stalled work should be retried in this tick; the
   // retries of one stall become less frequent.
   bool update(bool is_waiting, std::uint64_t progress, TimePoint now, Duration min_retry_interval);
-  // Returns zero unless the work has been waiting for at least two ticks.
+  // Returns when the wait will have lasted for `timeout`, or TimePoint::max() without a wait.
+  [[nodiscard]] TimePoint get_deadline(Duration timeout) const {
+    return tick_count_ == 0 ? TimePoint::max() : start_time_ + timeout;
+  }
+  // Returns zero unless a tick has followed the start of the wait.
   [[nodiscard]] Duration get_stall_duration(TimePoint now) const {
     return tick_count_ > 1 ? now - start_time_ : 0ns;
   }
@@ -72,9 +78,16 @@ class ChainMember {
     return (!log_.is_full() && get_refused_blocks() != 0) || is_map_full();
   }
   [[nodiscard]] bool has_waiting_writes() const;
+  [[nodiscard]] bool is_waiting(TimePoint now) const;
+  [[nodiscard]] bool has_idle_credit(bool is_waiting) const;
   [[nodiscard]] bool has_unreachable_member() const;
+  [[nodiscard]] Duration get_allowed_commit_delay() const;
   [[nodiscard]] Duration get_write_stall_duration(TimePoint now) const;
-  void start_ticks();
+  // Returns when the first of the current waits needs ticks, or TimePoint::max().
+  [[nodiscard]] TimePoint get_tick_deadline() const;
+  // Call it when a wait may have started or ended. Only an overdue wait causes ticks, so work that
+  // completes in time never wakes the server.
+  void schedule_ticks();
   // Returns whether a request from `sender` may be relayed to the head now.
   bool start_relay(NodeId sender);
 
@@ -90,6 +103,8 @@ class ChainMember {
 
   NodeId last_writer_ = NodeId::kNone;
   bool is_ticking_ = false;
+  Timer tick_timer_{context_.loop};             // Starts the ticks.
+  TimePoint tick_deadline_ = TimePoint::max();  // Of `tick_timer_`.
   // A member without records still waits for the head to act on a relayed write, and for its
   // successor to answer a probe. It may be the only one that can tell which link is broken.
   std::optional<TimePoint> unanswered_relay_time_;

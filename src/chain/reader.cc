@@ -73,12 +73,13 @@ std::uint64_t make_block_mask(const IntervalSet& blocks, std::uint64_t first_blo
 }  // namespace
 
 Reader::Reader(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
-               Replicator& replicator, BlockRepairer& repairer)
+               Replicator& replicator, BlockRepairer& repairer, Callback on_lease_wait)
     : context_(context),
       position_(position),
       log_(log),
       replicator_(replicator),
-      repairer_(repairer) {}
+      repairer_(repairer),
+      on_lease_wait_(std::move(on_lease_wait)) {}
 
 void Reader::handle_request(NodeId gateway, const ReadRequest& request,
                             std::optional<ReadView> view, bool needs_leases) {
@@ -334,7 +335,7 @@ void Reader::handle_fetched(Read read) {
   update_client(entry);
   if (is_waiting_for_lease()) {
     count_probe("chain.read_waited_for_lease");
-    context_.host.start_ticks(position_.volume);
+    on_lease_wait_();
   }
 }
 

@@ -26,8 +26,9 @@ namespace catena {
 // lease, because it has passed every other member.
 class Reader {
  public:
+  // `on_lease_wait` runs when a fetched read has to wait for a lease.
   Reader(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
-         Replicator& replicator, BlockRepairer& repairer);
+         Replicator& replicator, BlockRepairer& repairer, Callback on_lease_wait);
 
   // Ignores a copy of a request that is still unanswered.
   void handle_request(NodeId gateway, const ReadRequest& request, std::optional<ReadView> view,
@@ -97,6 +98,7 @@ class Reader {
   const ReplicaLog& log_;
   Replicator& replicator_;
   BlockRepairer& repairer_;
+  Callback on_lease_wait_;
 
   std::map<ClientKey, Client> clients_;
   // Strictly increases, so that it identifies a round of requests.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/probe.h"
 #include "storage/testing/scripted_chain.h"
 
 namespace catena {
@@ -71,6 +72,16 @@ TEST_F(CommitDelayTest, SteadyWriterOutgrowsTheStandingCredit) {
   }
   get_world().run_for(kMaxCommitDelay / 4);
   EXPECT_EQ(count_uncommitted_blocks(kHead), 3);
+}
+
+TEST_F(CommitDelayTest, TimelyRequestsStartNoTicks) {
+  const std::uint64_t overdue_count = get_probe_counts()["chain.wait_overdue"];
+  for (int count = 0; count < 20; ++count) {
+    write_through_tail('b');
+    ASSERT_EQ(read_block(kTail, 0), std::string(kBlockSize, 'b'));
+    get_world().run_for(kMaxCommitDelay * count / 10);
+  }
+  EXPECT_EQ(get_probe_counts()["chain.wait_overdue"], overdue_count);
 }
 
 TEST_F(CommitDelayTest, AcknowledgedWriteSurvivesTheLossOfTheOnlyMemberThatCommittedIt) {

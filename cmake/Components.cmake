@@ -9,14 +9,18 @@ function(catena_add_subdirectories)
   endforeach()
 endfunction()
 
-# catena_add_component(NAME [SUBDIRECTORIES directory...] [DEPENDS target...]
+# catena_add_component(NAME [REAL_TIME_TESTS] [SUBDIRECTORIES directory...] [DEPENDS target...]
 #                      [TEST_DEPENDS target...])
 #
 # Builds the *.cc and *.proto files of the current directory and of SUBDIRECTORIES as the library
 # catena_NAME, and their *_test.cc files as the test program NAME_test. Files named *_main.cc belong
 # to neither.
+#
+# With REAL_TIME_TESTS the test program runs in a session of its own. Linux shares the processors
+# equally among sessions, so all of ctest would otherwise get the share of one node of a system test.
 function(catena_add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 COMPONENT "" "" "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 COMPONENT "REAL_TIME_TESTS" ""
+                        "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS")
   list(TRANSFORM COMPONENT_SUBDIRECTORIES APPEND /* OUTPUT_VARIABLE patterns)
   file(GLOB files LIST_DIRECTORIES false CONFIGURE_DEPENDS * ${patterns})
   set(sources ${files})
@@ -57,6 +61,9 @@ function(catena_add_component name)
     target_link_libraries(${name}_test PRIVATE catena_${name} ${COMPONENT_TEST_DEPENDS}
                                                GTest::gmock GTest::gtest_main)
     target_precompile_headers(${name}_test REUSE_FROM test_headers)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    if(COMPONENT_REAL_TIME_TESTS)
+      set(launcher setsid --wait)
+    endif()
+    add_test(NAME ${name}_test COMMAND ${launcher} $<TARGET_FILE:${name}_test>)
   endif()
 endfunction()

@@ -1,5 +1,6 @@
-catena_add_component(admin DEPENDS catena_command catena_config catena_etcd catena_metrics catena_node catena_recovery
-                     nlohmann_json::nlohmann_json TEST_DEPENDS catena_deploy)
+catena_add_component(admin REAL_TIME_TESTS
+                     DEPENDS catena_command catena_config catena_etcd catena_metrics catena_node
+                     catena_recovery nlohmann_json::nlohmann_json TEST_DEPENDS catena_deploy)
 
 file(READ dashboard/index.html DASHBOARD_HTML)
 file(READ dashboard/dashboard.css DASHBOARD_CSS)

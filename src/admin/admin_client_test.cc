@@ -161,7 +161,7 @@ TEST_F(AdminClientTest, RepeatsAChangeWithTheIdThatItLookedUpFirst) {
 TEST_F(AdminClientTest, SaysThatAnUnansweredChangeMayHaveTakenEffect) {
   AdminClient client = create_client({start_replica({make_failure(ErrorCode::kTimeout)})});
   request_.mutable_pause_recovery();
-  const Error error = client.call(request_, 2s).error();
+  const Error error = client.call(request_, 6s).error();
   EXPECT_EQ(error.code, ErrorCode::kOutcomeUnknown);
   EXPECT_THAT(error.message, StartsWith("outcome unknown: "));
 }
@@ -184,7 +184,7 @@ TEST_F(AdminClientTest, RedirectDoesNotHideTheLeadersError) {
   const std::string leader = start_replica({{make_error(ErrorCode::kTimeout, "cause")}});
   const std::string follower = start_replica({make_failure(ErrorCode::kUnavailable, leader)});
   request_.mutable_pause_recovery();
-  EXPECT_THAT(create_client({leader, follower, follower}).call(request_, 1s).error().message,
+  EXPECT_THAT(create_client({leader, follower, follower}).call(request_, 6s).error().message,
               HasSubstr("unknown: cause;"));
 }
 

@@ -1,1 +1,2 @@
-catena_add_component(bench DEPENDS catena_admin catena_nvme nlohmann_json::nlohmann_json)
+catena_add_component(bench REAL_TIME_TESTS
+                     DEPENDS catena_admin catena_nvme nlohmann_json::nlohmann_json)

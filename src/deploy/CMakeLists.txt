@@ -1,1 +1,2 @@
-catena_add_component(deploy DEPENDS catena_admin catena_io catena_recovery catena_store OpenSSL::Crypto)
+catena_add_component(deploy REAL_TIME_TESTS
+                     DEPENDS catena_admin catena_io catena_recovery catena_store OpenSSL::Crypto)

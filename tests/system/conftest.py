@@ -20,6 +20,7 @@ import pytest
 
 import harness
 from cluster import Cluster, wait_until
+from crc32c import compute_crc32c
 from harness import CATENA_BINARY, require_condition
 from libvirt_host import LibvirtHost
 from virtual_machine import VirtualMachine
@@ -82,6 +83,9 @@ def work_directory(temporary_root: str) -> Iterator[Path]:
     """A directory with a short path that is deleted after the test, unless $CATENA_KEEP is set."""
     directory = Path(tempfile.mkdtemp(prefix="catena-", dir=temporary_root))
     yield directory
+    for path in directory.rglob("clients"):  # Only `dev down` removes a gateway's write marker.
+        marker_name = f"catena-{os.geteuid()}-{compute_crc32c(bytes(path)):08x}"
+        Path("/dev/shm", marker_name).unlink(missing_ok=True)
     if not os.environ.get("CATENA_KEEP"):
         shutil.rmtree(directory)
 

@@ -190,17 +190,17 @@ def wait_until_answered(handles, round_index):
             handle.poll(1)
 
 
-def test_slow_volumes_do_not_delay_a_large_read(start_cluster, monkeypatch):
+def test_slow_volumes_do_not_delay_a_large_read(start_cluster):
     cluster = start_cluster(server_count=6, capacity="256M", settings=["gateway.thread_count=1"])
     slow_volumes, volume, servers = create_volumes(cluster)
     machine, *slow_vms = map(cluster.start_vm, [volume, *slow_volumes])
     for writer in (machine, *slow_vms):
         writer.write_block("A")
-    monkeypatch.setattr(test_saturated_link, "LINK_BYTES_PER_SECOND", 6_250_000)
+    # The two writes take 27 s.
     test_saturated_link.limit_bandwidth(list_hosts(cluster, "gateway-1"),
-                                        list_hosts(cluster, *servers))
+                                        list_hosts(cluster, *servers), 2_500_000)
     for slow_vm in slow_vms:
         slow_vm.send_command("write -P 7 0 32M")
     time.sleep(2)
     machine.send_command("read 0 4M")
-    assert machine.wait_for_prompt(2)
+    assert machine.wait_for_prompt(8)

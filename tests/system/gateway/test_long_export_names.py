@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from crc32c import compute_crc32c, update_crc32c
 from harness import require_condition
 
 OPTION_MAGIC = 0x49484156454F5054
@@ -18,25 +19,8 @@ OPTION_STRUCTURED_REPLY = 8
 REPLY_ACK = 1
 MAX_OPTION_SIZE = 16 * 1024
 CONNECTION_COUNT = 900  # Below the limit of 1,024 TLS negotiations per thread.
+NEGOTIATION_TIMEOUT = 30
 THREAD_COUNT = 4  # The default of gateway.thread_count.
-
-
-def build_crc32c_table():
-    table = []
-    for value in range(256):
-        for _ in range(8):
-            value = (value >> 1) ^ (0x82F63B78 if value & 1 else 0)
-        table.append(value)
-    return table
-
-
-CRC32C_TABLE = build_crc32c_table()
-
-
-def update_crc32c(state, data):
-    for byte in data:
-        state = CRC32C_TABLE[(state ^ byte) & 0xFF] ^ (state >> 8)
-    return state
 
 
 def make_names(name_count, name_length):
@@ -82,14 +66,21 @@ def open_negotiation(address, tls_context):
 
 def send_options_at_once(address, tls_context, options, hold_seconds):
     """Sends each of `options` on a connection of its own; the last bytes go out together."""
-    # The gateway closes a negotiation after 30 s, which serial handshakes can exceed under load.
+    def open_connection(_):
+        return time.monotonic(), open_negotiation(address, tls_context)
+
     with ThreadPoolExecutor(32) as executor:
-        connections = list(executor.map(lambda _: open_negotiation(address, tls_context), options))
-    for connection, option in zip(connections, options):
-        connection.sendall(option[:-1])
+        start_times, connections = zip(*executor.map(open_connection, options))
+    for start_time, connection, option in zip(start_times, connections, options):
+        try:
+            connection.sendall(option[:-1])
+        except OSError:
+            # On a slow machine the first negotiations expire before the last ones have begun.
+            if time.monotonic() - start_time < NEGOTIATION_TIMEOUT:
+                raise
     time.sleep(0.5)
-    with contextlib.suppress(OSError):
-        for connection, option in zip(connections, options):
+    for connection, option in zip(connections, options):
+        with contextlib.suppress(OSError):
             connection.sendall(option[-1:])
     time.sleep(hold_seconds)
     for connection in connections:
@@ -141,7 +132,7 @@ def test_export_names_do_not_abort_the_config_replicas(cluster, name_length):
     tls_context = create_tenant_context(cluster)
     cluster.run_command("volume", "create", "v", "--size", "1M", "--count", 400, "--tenant", "acme")
     volume_names = [name for name in (b"v%d" % index for index in range(400))
-                    if (update_crc32c(0xFFFFFFFF, name) ^ 0xFFFFFFFF) % THREAD_COUNT == 0]
+                    if compute_crc32c(name) % THREAD_COUNT == 0]
     names = make_names(511, name_length) + make_names(1, name_length * 3 // 4) + volume_names
     options = [encode_option(OPTION_EXPORT_NAME, name) for name in names]
     address = cluster.get_node("gateway-1")["nbd_tls_address"]

@@ -72,14 +72,25 @@ def test_read_repairs_lost_map_page(start_cluster, gap_count):
     assert read_old_blocks(client) == "correct"
 
 
+def wait_for_three_copies(cluster):
+    """Returns False once `volume explain` has shown no new state for IO_TIMEOUT."""
+    explanations = set()
+    while cluster.run_json("volume", "show", VOLUME)["copy_count"] < 3:
+        explanations.add(cluster.explain_volume(VOLUME))
+        if not wait_until(lambda: cluster.explain_volume(VOLUME) not in explanations
+                          or cluster.run_json("volume", "show", VOLUME)["copy_count"] == 3,
+                          IO_TIMEOUT, 1):
+            return False
+    return True
+
+
 @pytest.mark.parametrize("gap_count", [7, 11], ids=["control", "11_gaps"])
 def test_recovery_keeps_blocks_that_two_members_hold(start_cluster, gap_count):
     cluster, client = create_gaps_and_damage(start_cluster, gap_count)
     # Replies under a grant get the same limit at this rate, or with the smallest backfill window.
     cluster.run_command("recovery", "set", "recovery.server_bandwidth", "48K")
     cluster.run_command("recovery", "resume")
-    has_three_copies = wait_until(
-        lambda: cluster.run_json("volume", "show", VOLUME)["copy_count"] == 3, 120, 1)
+    has_three_copies = wait_for_three_copies(cluster)  # It takes 116 s with 11 gaps.
     cluster.run_command("recovery", "reset", "recovery.server_bandwidth")
     cluster.wait_for_health(20)
     assert (read_old_blocks(client), has_three_copies) == ("correct", True), (

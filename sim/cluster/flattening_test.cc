@@ -62,7 +62,8 @@ TEST_F(FlatteningTest, ManyFlatteningsEndInAnyOrderAndReturnTheirBandwidth) {
 
 TEST_F(FlatteningTest, ClonesOfAStalledImageKeepNothingFromAHealthyClone) {
   constexpr int kCloneCount = 66;
-  start_with_clone({.server_count = 6, .rack_count = 6, .slot_count = 128});
+  start_with_clone(
+      {.server_count = 6, .rack_count = 6, .capacity_blocks = 8192, .slot_count = 128});
   const std::vector<NodeId> image_servers = list_members("image");
   for (const NodeId server : image_servers) {
     ASSERT_EQ(
@@ -89,7 +90,9 @@ TEST_F(FlatteningTest, ClonesOfAStalledImageKeepNothingFromAHealthyClone) {
   EXPECT_THAT(get_wait_reasons(), HasSubstr("does not answer"));
 
   start_servers();
-  wait_until_released("stalled0");
+  for (int index = 0; index < kCloneCount; ++index) {
+    ASSERT_NO_FATAL_FAILURE(wait_until_released(fmt::format("stalled{}", index)));
+  }
 }
 
 TEST_F(FlatteningTest, FlatteningsLeaveTheReserve) {

@@ -40,6 +40,7 @@ constexpr std::size_t kMaxGatewayLaneBytes = 2 * kMiB;
 constexpr std::size_t kMaxBytesPerGateway = 64 * kKiB;
 // The sender has given up on a request that is older.
 constexpr Duration kRequestExpiry = 1s;
+constexpr Duration kRelayDelay = 10ms;  // Batches the heartbeats of many servers.
 constexpr Duration kMinRetryAfter = 100ms;
 constexpr Duration kRetryAfterSpread = 900ms;
 constexpr Duration kOutdatedGatewayRetryAfter = 1s;
@@ -61,6 +62,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         lane_task_(loop, [this] { serve_lanes(); }),
         resignation_timer_(loop),
         stop_timer_(loop),
+        relay_timer_(loop),
         peer_task_(loop, ReachabilityMonitor::kCheckInterval, [this] { check_peers(); }) {
     status_.set_highest_revision(options_.known_revision);
     status_.set_max_format(to_number(options_.max_format));
@@ -306,8 +308,22 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       reply = leader_->handle_heartbeat(sender, std::move(*heartbeat));
     } else {
       reply.set_leader(std::to_underlying(leader_id_));
+      relay_heartbeat(sender);
     }
     send_protobuf(transport_, sender, Lane::kControl, MessageType::kHeartbeatReply, reply);
+  }
+
+  // The path from `server` to the leader may merely be delayed.
+  void relay_heartbeat(NodeId server) {
+    relayed_servers_.push_back(std::to_underlying(server));
+    if (!relay_timer_.is_running()) {
+      relay_timer_.start(kRelayDelay, [this] {
+        proto::PeerStatus status = status_;
+        status.mutable_relayed_servers()->Add(relayed_servers_.begin(), relayed_servers_.end());
+        relayed_servers_.clear();
+        send_peer_status(status);
+      });
+    }
   }
 
   void handle_gateway_request(NodeId sender, const Buffer& body) {
@@ -543,6 +559,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   Task lane_task_;
   Timer resignation_timer_;
   Timer stop_timer_;
+  std::vector<std::uint32_t> relayed_servers_;  // Until `relay_timer_` fires.
+  Timer relay_timer_;
   PeriodicTask peer_task_;
   std::unique_ptr<Leader> leader_;
 };

@@ -49,6 +49,9 @@ Leader::Leader(const ReplicaContext& context, Host& host)
 
 void Leader::handle_peer_status(const proto::PeerStatus& status) {
   handle_gateway_stalls(status.stalled_volumes());
+  for (const std::uint32_t server : status.relayed_servers()) {
+    components_.health.handle_relayed_heartbeat(NodeId{server});
+  }
   highest_peer_revision_ = std::max(highest_peer_revision_, status.highest_revision());
   // A bootstrap waits for no server, so the term may start before a peer reports.
   if (status.highest_revision() > catalog_.get_cluster().revision()) {

@@ -296,7 +296,9 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   if (usage.used_blocks - reported_used_blocks_ > usage.capacity_blocks / kUsageReportDivisor) {
     report_usage();
   }
-  heartbeat.set_is_disk_hung(disk_probe_time_ && now - *disk_probe_time_ > kHungDiskDelay);
+  const Duration disk_delay = now - disk_probe_time_.value_or(now);
+  heartbeat.set_disk_delay_ns(disk_delay.count());
+  heartbeat.set_is_disk_hung(disk_delay > kHungDiskDelay);
   measure_disk_delay();
 }
 

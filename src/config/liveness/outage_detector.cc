@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "base/probe.h"
@@ -77,6 +78,27 @@ TimePoint get_contact_time(const ServerState& server) {
   return std::max(server.heartbeat_time, server.pong_time);
 }
 
+// Returns whether only the path from `server` to the leader is silent, for no longer than load can
+// explain.
+bool is_heard_by_follower(const ServerTable& table, const ServerState& server) {
+  const TimePoint now = table.get_time();
+  return is_reachable(server) && !is_suspected(server) &&
+         now - table.failure_timeout < server.relay_time &&
+         now - (kMaxLoadDelay * table.options.failure_timeout) < server.heartbeat_time;
+}
+
+// Returns how much longer than the timeout load may silence `server`. Its own heartbeats show that
+// seconds before the guests' latency does.
+Duration get_load_delay(const ServerTable& table, const ServerState& server) {
+  const Duration own_delay =
+      kHeartbeatDelayFactor * (server.peak_heartbeat_delay - table.heartbeat_delay);
+  return std::max(table.overload_delay, std::min(own_delay, table.options.failure_timeout));
+}
+
+bool is_starved(const ServerTable& table, const ServerState* server) {
+  return table.overload_delay > 0ns && table.has_late_heartbeats(*server);
+}
+
 // An overload delays single hosts by chance, but not much of the zone at the same moment. Servers
 // that have just failed count too, because a fault may spread.
 bool is_mass_outage(const ServerTable& table, const std::vector<ServerState*>& servers) {
@@ -140,50 +162,61 @@ bool OutageDetector::is_silent(const ServerState& server, TimePoint time) const 
              table_.failure_timeout + table_.options.failure_timeout / 2;
 }
 
-OutageDetector::ServerPointers OutageDetector::list_silent_servers(TimePoint time) const {
+OutageDetector::ServerPointers OutageDetector::list_silent_servers(bool is_local_fault) const {
+  const auto get_time = [&](const ServerState& server) {
+    return table_.get_time() - (is_local_fault ? get_load_delay(table_, server) : 0ns);
+  };
   // Without a common verdict, the first changes would choose members that are about to time out,
   // and would have to be repeated.
   const bool has_timeout = std::ranges::any_of(table_.servers, [&](const auto& entry) {
-    return is_reachable(entry.second) && is_silent(entry.second, time);
+    return is_reachable(entry.second) && is_silent(entry.second, get_time(entry.second)) &&
+           !is_heard_by_follower(table_, entry.second);
   });
   const Duration advance = has_timeout ? get_timeout_spread(table_) : 0ns;
   ServerPointers servers;
   for (auto& [id, server] : table_.servers) {
+    const TimePoint time = get_time(server);
     const bool is_registration_overdue =
         is_unknown(server) &&
         time - server.liveness_time > kRegistrationTimeoutFactor * table_.failure_timeout;
-    if (!is_unreachable(server) && (is_silent(server, time + advance) || is_registration_overdue)) {
+    if (!is_unreachable(server) && (is_silent(server, time + advance) || is_registration_overdue) &&
+        !is_heard_by_follower(table_, server)) {
       servers.push_back(&server);
     }
   }
   return servers;
 }
 
-// A starved host may pause just when others fail, so it gets its whole timeout. Omitting it from
-// the verdict instead would leave the exclusion incomplete if it has failed too.
+// A starved host may pause just when others fail, so the verdict waits for it. Omitting it instead
+// would leave the exclusion incomplete if it has failed too.
 bool OutageDetector::is_starved_host_awaited(const ServerPointers& servers) const {
   const TimePoint now = table_.get_time();
-  const auto is_awaited = [&](const ServerState* server) {
-    return table_.has_late_heartbeats(*server) && !is_silent(*server, now);
-  };
   const auto is_overdue = [&](const ServerState* server) {
     return is_silent(*server, now - get_timeout_spread(table_));
   };
-  return table_.overload_delay > 0ns && std::ranges::any_of(servers, is_awaited) &&
+  return std::ranges::any_of(servers, std::bind_front(is_starved, std::cref(table_))) &&
          std::ranges::none_of(servers, is_overdue);
 }
 
 void OutageDetector::check_timeouts() {
   const TimePoint now = table_.get_time();
-  ServerPointers servers = list_silent_servers(now);
+  ServerPointers servers = list_silent_servers(false);
   ServerPointers recent_servers = servers;  // They have timed out at about the same time.
   std::erase_if(recent_servers, [&](const ServerState* server) {
     return !is_silent(*server, now) || is_silent(*server, now - table_.failure_timeout);
   });
-  if (!servers.empty() && !is_mass_outage(table_, recent_servers)) {
-    servers = list_silent_servers(now - table_.overload_delay);
+  if (servers.empty()) {
+    return;
+  }
+  if (!is_mass_outage(table_, recent_servers) ||
+      std::ranges::all_of(servers, std::bind_front(is_starved, std::cref(table_)))) {
+    servers = list_silent_servers(true);
   } else if (is_starved_host_awaited(servers)) {
     return;
+  } else {
+    std::erase_if(servers, [&](const ServerState* server) {
+      return is_starved(table_, server) && !is_silent(*server, now);
+    });
   }
   const std::size_t lost_count = std::ranges::count_if(servers, [this](const ServerState* server) {
     return is_suspected(*server) || server->observed_silence >= table_.tolerance;
@@ -217,7 +250,8 @@ void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowanc
       std::max(start_time + poll_interval,
                first_check_time_);  // Since then, each of `servers` has had a pending poll.
   for (auto& [id, server] : table_.servers) {
-    if (is_unreachable(server) || get_contact_time(server) >= std::max(start_time, loss_time)) {
+    if (is_unreachable(server) || get_contact_time(server) >= std::max(start_time, loss_time) ||
+        is_heard_by_follower(table_, server)) {
       continue;
     }
     if (!server.is_poll_pending || (now - server.last_poll_time >= poll_interval &&
@@ -236,7 +270,7 @@ void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowanc
   if (wait < timeout - ping_timeout ||
       kServersPerOutlier * count_late_answers_after(table_, now - own_delay - (wait / 2)) >=
           servers.size() ||
-      were_most_recently_late(table_, servers) ||
+      were_most_recently_late(table_, servers) || is_starved_host_awaited(servers) ||
       find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever ||
       !confirm_by_ping(servers, now - own_delay - ping_timeout)) {
     return;
@@ -269,6 +303,10 @@ void OutageDetector::declare_outage(const ServerPointers& servers, bool is_confi
     count_probe("config.server_timed_out");
     spdlog::info("{} is unreachable: timeout", server->id);
     ids.push_back(server->id);
+    if (is_reachable(*server)) {
+      server->timeout_clock =
+          Duration(server->heartbeat.clock_ns()) + (table_.get_time() - server->heartbeat_time);
+    }
     change_state(table_, *server, HealthEvent::kSilence);
     if (is_confirmed) {
       change_state(table_, *server, HealthEvent::kLag);

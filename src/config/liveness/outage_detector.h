@@ -29,7 +29,7 @@ class OutageDetector {
  private:
   using ServerPointers = std::vector<ServerState*>;
 
-  [[nodiscard]] ServerPointers list_silent_servers(TimePoint time) const;
+  [[nodiscard]] ServerPointers list_silent_servers(bool is_local_fault) const;
   [[nodiscard]] bool is_starved_host_awaited(const ServerPointers& servers) const;
   void check_timeouts();
   void check_polls(Duration own_delay, Duration heartbeat_allowance);

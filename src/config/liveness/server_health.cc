@@ -15,11 +15,18 @@
 namespace catena::config {
 namespace {
 
-// Saturated links lose packets, so the timeout grows with the delay that most heartbeats have.
-constexpr int kHeartbeatDelayFactor = 4;
 constexpr std::size_t kRecentHeartbeatCount = 15;
 
 constexpr Duration kLinkFailureWindow = 10s;  // Affects the choice of servers for this long.
+
+// Adds `delay` to the recent `delays`, and returns their median.
+Duration update_median(std::vector<Duration>& delays, Duration delay) {
+  if (delays.size() == kRecentHeartbeatCount) {
+    delays.erase(delays.begin());
+  }
+  delays.push_back(delay);
+  return find_median(delays);
+}
 
 // The peak at most doubles, so that one pause or partition does not lengthen the next verdict.
 void record_heartbeat_delay(const ServerTable& table, ServerState& server, Duration delay) {
@@ -29,12 +36,7 @@ void record_heartbeat_delay(const ServerTable& table, ServerState& server, Durat
   peak = std::max(std::min(delay, std::clamp(2 * peak, timeout / 16, kMaxLoadDelay * timeout)),
                   from_seconds(to_seconds(peak) * decay));
   if (delay > 0ns) {  // Otherwise no reply has arrived since the previous heartbeat.
-    std::vector<Duration>& delays = server.recent_heartbeat_delays;
-    if (delays.size() == kRecentHeartbeatCount) {
-      delays.erase(delays.begin());
-    }
-    delays.push_back(delay);
-    server.usual_heartbeat_delay = find_median(delays);
+    server.usual_heartbeat_delay = update_median(server.recent_heartbeat_delays, delay);
   }
 }
 
@@ -117,10 +119,13 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
     }
     server.previous_incarnation = server.heartbeat.incarnation();
     server.is_registered = false;
+    server.timeout_clock = Duration::min();
   }
   // The first delay after a failure measures that failure.
   if (is_reachable(server)) {
     record_heartbeat_delay(table_, server, to_bounded_duration(heartbeat.response_delay_ns()));
+    server.usual_disk_delay =
+        update_median(server.recent_disk_delays, to_bounded_duration(heartbeat.disk_delay_ns()));
   }
   slow_server_detector_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
@@ -138,6 +143,10 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
     if (is_new_process) {
       apply_event(table_, server, HealthEvent::kRestart);
     }
+  } else if (is_unreachable(server) &&
+             Duration(server.heartbeat.clock_ns()) < server.timeout_clock) {
+    // It was sent before the verdict, and the server may have failed since.
+    count_probe("config.outdated_heartbeat_ignored");
   } else if (table_.transport.connect(server.id, Lane::kBulk)) {
     // Commands need the bulk lane, which may outlast a partition as a half-open connection.
     hold_down_after_silence(table_, server);
@@ -148,6 +157,12 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
     table_.listener.handle_server_change(server);
   } else {
     table_.listener.handle_server_update(server);
+  }
+}
+
+void ServerHealth::handle_relayed_heartbeat(NodeId id) {
+  if (find_server(id) != nullptr) {
+    table_.get_server(id).relay_time = table_.get_time();
   }
 }
 

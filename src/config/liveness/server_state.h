@@ -54,7 +54,9 @@ struct ServerState {
   TimePoint failure_time = kDistantPast;
   Duration peak_heartbeat_delay{0};  // To the leader and back. It decays.
   std::vector<Duration> recent_heartbeat_delays;
-  Duration usual_heartbeat_delay{0};  // Their median.
+  Duration usual_heartbeat_delay{0};         // Their median.
+  std::vector<Duration> recent_disk_delays;  // See Heartbeat.disk_delay_ns.
+  Duration usual_disk_delay{0};              // Their median.
   std::map<NodeId, LinkFailure> link_failures;
 
   // See outage_detector.h.
@@ -64,6 +66,8 @@ struct ServerState {
   TimePoint late_answer_time = kDistantPast;
   TimePoint ping_time = kDistantPast;
   TimePoint pong_time = kDistantPast;
+  TimePoint relay_time = kDistantPast;       // When a follower last reported a heartbeat.
+  Duration timeout_clock = Duration::min();  // The server's own clock when it last timed out.
   bool is_poll_pending = false;
 
   // See slow_server_detector.h.
@@ -73,6 +77,7 @@ struct ServerState {
   double work_rate = 0;    // Of Heartbeat.work_count, per second.
   double usual_work_rate = 0;
   TimePoint load_explanation_time = kDistantPast;  // When its work last explained its lag.
+  Duration explained_lag{0};                       // At that time, if the work was unusual.
 
   // See penalty.h.
   double penalty = 0;

@@ -18,6 +18,8 @@ namespace catena::config {
 inline constexpr Duration kNoiseWindow = 7s;
 // In failure timeouts: the longest delay that the zone's load can explain.
 inline constexpr int kMaxLoadDelay = 4;
+// Saturated links lose packets, so a timeout grows by this multiple of the heartbeats' delay.
+inline constexpr int kHeartbeatDelayFactor = 4;
 // A delay is unusual at this multiple of the usual one.
 inline constexpr int kUnusualLagFactor = 3;
 // A fault of at most this share of the zone is a local one.

@@ -52,10 +52,9 @@ timeout of a hang to at most 5 s.
 
 ## Open
 
-- **`StarvationTest.NoServerLeavesAChain` would fail with three of eight other seeds.** One has a slow verdict, presumably because the host's heartbeats were briefly not late enough,
-  which ends its protection at once. In two, one server left a chain without any verdict; both runs had moves for load relief, and the cause was not traced.
+- `StarvationTest` still fails with a few other seeds; [starved-host-verdicts.md](../bugs/starved-host-verdicts.md) has the causes that were fixed, and those that remain.
 - A zone with too few requests to measure a tolerance has no protection (`StarvedHostLeavesItsChainsInALightlyLoadedZone`).
-- **One pause that just exceeds the tolerance still drops a host, probably more often than in 0.2.1.** With 60 servers on 27 machines, single runs had 14 and 27 verdicts with 0.2.1, 39 before these changes,
+- **One pause that just exceeded the tolerance dropped a host, probably more often than in 0.2.1,** until the [zone's pauses were remembered](brief-pauses.md). With 60 servers on 27 machines, single runs had 14 and 27 verdicts with 0.2.1, 39 before these changes,
   and 63 and 73 after them. The median tolerance at those verdicts was 418 and 217 ms, 118 ms, and 144 and 124 ms. So a lower latency lowers the threshold, while the hosts' pauses stay, and these rules, which start
   at 250 ms, never applied. The machines differed between runs, and the rise from 39 is not explained. Starting the rules lower would keep a lossy link for 48 s in any noisy zone. One such verdict just before a power loss made 63 more volumes wait for the whole outage. A rule that adds one tolerance for each rack with a recent brief
   verdict was written and not kept: the simulator's random pauses gave no verdict to compare, in five runs. They are too frequent, and so raise the tolerance itself.

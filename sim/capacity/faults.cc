@@ -113,6 +113,22 @@ void steal_processors(FaultContext& context) {
   }
 }
 
+// Virtual machines pause like this (journal/design/brief-pauses.md).
+void pause_random_hosts(FaultContext& context) {
+  World& world = context.zone.get_world();
+  if (world.get_time() >= context.end_time) {
+    return;
+  }
+  Random& random = world.get_random();
+  const Duration pause = random.draw_duration(80ms, 300ms);
+  std::vector<NodeId> servers = context.zone.list_nodes(Role::kStorage);
+  for (const NodeId server : context.zone.list_host_servers(random.draw_element(servers))) {
+    context.zone.get_loop(server).pause(pause);
+  }
+  world.get_loop().start_timer(random.draw_duration(1s, 9s),
+                               [&context] { pause_random_hosts(context); });
+}
+
 NodeId get_leader(FaultContext& context) {
   return context.zone.get_metadata_cluster().get_leader();
 }
@@ -217,6 +233,8 @@ std::span<const Scenario> list_scenarios() {
        }},
       {"paused-leader", "The leader pauses for 800 ms of every 2 s", kNoVerdict,
        [](FaultContext& context) { pause_node(context, get_leader(context), 800ms, 2s); }},
+      {"rare-pauses", "About every 5 s, some host pauses for 80 to 300 ms", kNoVerdict,
+       pause_random_hosts},
       {"overload", "Guests offer about five times the zone's capacity", kNoVerdict,
        [](FaultContext& context) {
          context.load.set_load_factor(kOverloadFactor);

@@ -46,6 +46,10 @@ constexpr Duration kVerdictWindow = 5min;
 constexpr double kSaturationMedianFactor = 1.1;
 constexpr double kSaturationUsualFactor = 0.9;
 
+// A lag must last for this multiple of the zone's recent pauses.
+constexpr int kPauseFactor = 2;
+constexpr Duration kPauseWindow = 2min;
+
 constexpr std::size_t kTesterStride = 7919;  // Spreads the tests of one rack over the zone.
 
 void describe_server(const ServerState& server, proto::Member& member) {
@@ -53,12 +57,17 @@ void describe_server(const ServerState& server, proto::Member& member) {
   member.set_address(server.record.address());
 }
 
+// A longer one is left to the timeout of the heartbeats.
+Duration get_max_pause(const ServerTable& table) {
+  return table.options.failure_timeout / kPauseFactor;
+}
+
 // Where guests usually wait long, hosts lack processor time by turns, and dropping each costs
 // copies without end. Such a host delays its heartbeats too, unlike a bad disk, and still answers
 // probes.
 bool is_host_starved(const ServerTable& table, const ServerState& server) {
   return table.tolerance > table.options.failure_timeout / kUnmeasuredToleranceDivisor &&
-         table.has_late_heartbeats(server) &&
+         table.has_late_heartbeats(server) && server.usual_disk_delay < table.tolerance / 2 &&
          server.lag < (kUnmeasuredVerdictDelay * table.failure_timeout) + table.overload_delay;
 }
 
@@ -133,10 +142,12 @@ void SlowServerDetector::classify_servers() {
   const Duration elapsed = now - std::exchange(classification_time_, now);
   update_domain_lags(evidence_map, elapsed);
   update_noise(uncorrected_evidence, elapsed);
+  peak_pause_ = from_seconds(to_seconds(peak_pause_) * get_decay(elapsed, kPauseWindow));
   for (auto& [id, server] : table_.servers) {
     const auto entry = evidence_map.find(id);
     const Evidence evidence = entry == evidence_map.end() ? Evidence() : entry->second;
     server.lag = evidence.second.lag;
+    update_lag_episode(server);
     if (is_commandable(server)) {
       classify_reachable_server(server, evidence, elapsed);
     } else if (is_reachable(server)) {
@@ -326,6 +337,23 @@ Duration SlowServerDetector::get_common_lag(NodeId suspect) const {
   return find_median(std::move(lags));
 }
 
+// A pause cannot be told from the start of a hang, except by the pauses that the zone has had. They
+// are too rare to raise the tolerance (journal/design/brief-pauses.md).
+void SlowServerDetector::update_lag_episode(const ServerState& server) {
+  const TimePoint now = table_.get_time();
+  if (server.lag >= table_.tolerance / 2) {
+    LagEpisode& episode = lag_episodes_.try_emplace(server.id, LagEpisode{now}).first->second;
+    episode.peak_lag = std::max(episode.peak_lag, server.lag);
+  } else if (const auto entry = lag_episodes_.find(server.id); entry != lag_episodes_.end()) {
+    const LagEpisode& episode = entry->second;
+    if (is_commandable(server) && server.liveness_time < episode.start_time &&
+        now - episode.start_time < kMaxBriefSlowness) {
+      peak_pause_ = std::max(peak_pause_, std::min(episode.peak_lag, get_max_pause(table_)));
+    }
+    lag_episodes_.erase(entry);
+  }
+}
+
 void SlowServerDetector::classify_reachable_server(ServerState& server, const Evidence& evidence,
                                                    Duration elapsed) {
   const TimePoint now = table_.get_time();
@@ -347,6 +375,11 @@ void SlowServerDetector::classify_reachable_server(ServerState& server, const Ev
     end_slowness(server);
     return;
   }
+  // Observers count half of the tolerance for a pause that has ended.
+  if (server.lag < threshold * 3 / 4 && may_be_paused(server)) {
+    apply_event(table_, server, HealthEvent::kLagEnd);
+    return;
+  }
   // A tested server is probed far more than others, so a lower threshold would keep it out.
   if (is_suspected(server) || is_explained_by_load(server) || server.lag < threshold) {
     return;
@@ -357,8 +390,9 @@ void SlowServerDetector::classify_reachable_server(ServerState& server, const Ev
       server.lag < std::max(get_threshold(), table_.tolerance + get_common_lag(server.id));
   const bool is_tolerance_capped =
       table_.tolerance == table_.options.failure_timeout / kMaxToleranceDivisor;
-  if ((!is_tolerance_measured_ || is_tolerance_capped || is_marginal || is_starved) &&
-      now - server.lag_start_time < verdict_delay) {
+  const bool is_doubtful =
+      !is_tolerance_measured_ || is_tolerance_capped || is_marginal || is_starved;
+  if (now - server.lag_start_time < (is_doubtful ? verdict_delay : kPauseFactor * peak_pause_)) {
     return;
   }
   count_probe("config.slow_server_found");
@@ -411,8 +445,17 @@ bool SlowServerDetector::is_explained_by_load(ServerState& server) {
   if (is_explained) {
     count_probe("config.lag_explained_by_load");
     server.load_explanation_time = now;
+    server.explained_lag = is_hot || has_excess_work ? server.lag : 0ns;
   }
-  return is_explained;
+  // A lag decays for seconds after its load has ended.
+  return is_explained || (now - (2 * kEvidenceLifetime) < server.load_explanation_time &&
+                          server.lag <= server.explained_lag);
+}
+
+// Returns whether the verdict on `server` is so recent that one pause may have caused it.
+bool SlowServerDetector::may_be_paused(const ServerState& server) const {
+  return server.state == HealthState::kSlow &&
+         table_.get_time() - get_max_pause(table_) < verdicts_.at(server.id).time;
 }
 
 void SlowServerDetector::end_slowness(ServerState& server) {
@@ -423,13 +466,15 @@ void SlowServerDetector::end_slowness(ServerState& server) {
   }
 }
 
-// A server that has left its chains gets no requests, so others test it until it may return.
+// A server that has left its chains gets no requests, so others test it until it may return. They
+// count every delay in full, so they would prolong a pause by seconds.
 void SlowServerDetector::assign_testers() {
   test_orders_.clear();
   std::vector<const ServerState*> candidates;
   std::vector<const ServerState*> tested_servers;
   for (const auto& [id, server] : table_.servers) {
-    if (is_commandable(server) && (server.is_tested || !is_held_down(server))) {
+    if (is_commandable(server) && !may_be_paused(server) &&
+        (server.is_tested || !is_held_down(server))) {
       (server.is_tested ? tested_servers : candidates).push_back(&server);
     }
   }

@@ -53,6 +53,12 @@ class SlowServerDetector {
     TimePoint saturation_time = kDistantPast;
   };
 
+  // A period in which a reachable server lags.
+  struct LagEpisode {
+    TimePoint start_time;
+    Duration peak_lag{};
+  };
+
   void send_policy(NodeId gateway);
   void update_domains();
   [[nodiscard]] NodeId get_domain(NodeId node) const;
@@ -63,11 +69,13 @@ class SlowServerDetector {
   [[nodiscard]] Duration get_lasting_threshold() const;
   void update_domain_lags(const EvidenceMap& evidence, Duration elapsed);
   [[nodiscard]] Duration get_common_lag(NodeId suspect) const;
+  void update_lag_episode(const ServerState& server);
   void classify_reachable_server(ServerState& server, const Evidence& evidence, Duration elapsed);
   [[nodiscard]] bool has_replication_backlog(const ServerState& server,
                                              const Evidence& evidence) const;
   bool check_saturation(const ServerState& server);
   bool is_explained_by_load(ServerState& server);
+  [[nodiscard]] bool may_be_paused(const ServerState& server) const;
   void end_slowness(ServerState& server);
   void assign_testers();
 
@@ -84,6 +92,9 @@ class SlowServerDetector {
   TimePoint classification_time_;
   // The decaying peak of the lag that any one observer has reported, up to the tolerance.
   absl::btree_map<NodeId, Duration> domain_lags_;
+
+  absl::btree_map<NodeId, LagEpisode> lag_episodes_;
+  Duration peak_pause_{};  // The decaying peak lag of the episodes that have ended by themselves.
 
   absl::btree_map<NodeId, Verdict> verdicts_;
   absl::btree_map<NodeId, proto::HealthPolicy> test_orders_;  // By the server that probes.

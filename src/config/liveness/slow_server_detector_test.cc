@@ -89,6 +89,45 @@ TEST_F(FirstVerdictTest, HostWhoseHeartbeatsAreAllLateIsStarvedWithoutAHighPeak)
   EXPECT_TRUE(is_suspected(busy_server_));
 }
 
+TEST_F(FirstVerdictTest, StarvationExplainsNoLagOfADisk) {
+  usual_latency_ = 600ms;
+  table_.usual_heartbeat_delay = 5ms;
+  busy_server_.usual_heartbeat_delay = 50ms;
+  busy_server_.usual_disk_delay = 500ms;
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(4s, 700ms, kMedianWork);
+  EXPECT_TRUE(is_suspected(busy_server_));
+}
+
+TEST_F(FirstVerdictTest, LagMustOutlastTheRecentPauses) {
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(100ms, 100ms, kMedianWork);
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(150ms, 150ms, kMedianWork);
+  EXPECT_FALSE(is_suspected(busy_server_));
+  run_zone(100ms, 250ms, kMedianWork);
+  EXPECT_TRUE(is_suspected(busy_server_));
+}
+
+TEST_F(FirstVerdictTest, PauseIsForgottenWithinMinutes) {
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(100ms, 100ms, kMedianWork);
+  run_zone(10min, 0ms, kMedianWork);
+  run_zone(2 * kInterval, 50ms, kMedianWork);
+  EXPECT_TRUE(is_suspected(busy_server_));
+}
+
+TEST_F(FirstVerdictTest, SlownessEndsWithThePauseThatCausedIt) {
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(100ms, 100ms, kMedianWork);
+  ASSERT_TRUE(is_suspected(busy_server_));
+  for (const auto& [id, server] : table_.servers) {
+    EXPECT_TRUE(detector_.make_policy(id).tested_servers().empty());
+  }
+  run_zone(kInterval, table_.tolerance / 2, kMedianWork);
+  EXPECT_FALSE(is_suspected(busy_server_));
+}
+
 TEST_F(FirstVerdictTest, LagFromBeforeAReturnIsNoEvidence) {
   run_zone(10s, 0ms, kMedianWork);
   change_state(table_, busy_server_, HealthEvent::kSilence);
@@ -129,6 +168,16 @@ TEST_F(FirstVerdictTest, LagThatGatewaysSeeUnderBulkLoadCounts) {
   usual_latency_ = 0ms;
   run_zone(10s, 0ms, kBusyWork);
   run_zone(4s, 800ms, kBusyWork);
+  EXPECT_TRUE(is_suspected(busy_server_));
+}
+
+TEST_F(FirstVerdictTest, LoadExplainsTheDecayOfItsLagButNoRise) {
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(500ms, 0ms, 10 * kMedianWork);
+  run_zone(1s, 160ms, 10 * kMedianWork);
+  run_zone(1s, 100ms, kMedianWork);
+  EXPECT_FALSE(is_suspected(busy_server_));
+  run_zone(kInterval, 200ms, kMedianWork);
   EXPECT_TRUE(is_suspected(busy_server_));
 }
 

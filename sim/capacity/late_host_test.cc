@@ -1,0 +1,73 @@
+// Verdicts on a healthy host that pauses, or whose messages are delayed. Times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "base/probe.h"
+#include "sim/capacity/test_zone.h"
+#include "sim/cluster/trace.h"
+
+namespace catena::sim {
+namespace {
+
+std::uint64_t get_timeout_count() { return get_probe_counts()["config.server_timed_out"]; }
+
+// The zone has no load, so only heartbeats decide.
+class LateHeartbeatTest : public ::testing::Test {
+ protected:
+  LateHeartbeatTest() {
+    world_.run_for(10s);
+    get_probe_counts().clear();
+  }
+
+  World world_{1};
+  TraceLog trace_log_{world_, false};
+  CapacityZone zone_{world_, {.server_count = 12, .servers_per_host = 1}};
+  NodeId server_ = make_node_id(Role::kStorage, 0);
+};
+
+TEST_F(LateHeartbeatTest, ServerThatAFollowerHearsTimesOutAfterFourTimeouts) {
+  zone_.get_network().partition(server_, zone_.get_metadata_cluster().get_leader());
+  world_.run_for(3s);
+  EXPECT_EQ(get_timeout_count(), 0);
+  world_.run_for(1500ms);
+  EXPECT_EQ(get_timeout_count(), 1);
+}
+
+TEST_F(LateHeartbeatTest, HeartbeatFromBeforeATimeoutDoesNotEndIt) {
+  LinkOptions& link = zone_.get_link(server_).options;
+  link.delay = 2s;
+  world_.run_for(500ms);
+  link.drops_sent_packets = link.drops_received_packets = true;
+  world_.run_for(10s);
+  EXPECT_EQ(get_timeout_count(), 1);
+}
+
+TEST_F(LateHeartbeatTest, ServerWithLateHeartbeatsGetsUpToOneMoreTimeout) {
+  for (int count = 0; count < 6; ++count) {
+    zone_.get_loop(server_).pause(550ms);
+    world_.run_for(600ms);
+  }
+  zone_.get_loop(server_).pause(1h);
+  world_.run_for(1500ms);
+  EXPECT_EQ(get_timeout_count(), 0);
+  world_.run_for(1s);
+  EXPECT_EQ(get_timeout_count(), 1);
+}
+
+TEST(RarePauseTest, OnlyTheFirstPauseCausesVerdicts) {
+  const auto start_fault = [](FaultContext& context) {
+    context.zone.get_loop(context.victim).pause(350ms);
+    context.zone.get_world().get_loop().start_timer(
+        5s, [&context] { get_scenario("rare-pauses").start_fault(context); });
+  };
+  const ExperimentOptions options{.zone = {.server_count = 12, .servers_per_gateway = 6},
+                                  .load = {.volumes_per_server = 20, .requests_per_server = 100},
+                                  .fault_seconds = 25,
+                                  .heal_seconds = 1};
+  const Scenario scenario{
+      .name = "pauses", .target = Target::kNoVerdict, .start_fault = start_fault};
+  EXPECT_EQ(run_experiment(scenario, options).healthy_dropped_count, 1);
+}
+
+}  // namespace
+}  // namespace catena::sim

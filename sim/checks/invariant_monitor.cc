@@ -108,6 +108,7 @@ void InvariantMonitor::handle_delivered_message(const Message& message) {
 
 void InvariantMonitor::record_prepare(NodeId server, const proto::Prepare& prepare) {
   prepared_epochs_[server].emplace(prepare.volume_id(), prepare.epoch());
+  volumes_[prepare.volume_id()].replicas[server].is_given_up = false;
   for (const proto::Rollback& rollback : prepare.rollbacks()) {
     if (rollback.epoch() == prepare.epoch() && rollback.salvaged_server() != 0) {
       volumes_[prepare.volume_id()].salvaged_server = NodeId{rollback.salvaged_server()};
@@ -284,6 +285,15 @@ void InvariantMonitor::handle_metadata_restore(const MetadataBatch& snapshot) {
   }
 }
 
+void InvariantMonitor::give_up_replica(NodeId server, VolumeId volume) {
+  for (auto& [id, state] : volumes_) {
+    if (const auto replica = state.replicas.find(server);
+        replica != state.replicas.end() && (volume == 0 || volume == id)) {
+      replica->second.is_given_up = true;
+    }
+  }
+}
+
 void InvariantMonitor::discard_history(VolumeId volume) {
   VolumeState& state = volumes_[volume];
   state.has_discarded_history = true;
@@ -308,6 +318,7 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
               state.may_have_lost_writes,
           "volume={} records a loss that {} has revealed, but has lost nothing", volume.spec().id(),
           NodeId{volume.data_loss().server()});
+  check_possible_loss(volume);
   for (const proto::Member& member : volume.members()) {
     ReplicaState& replica = state.replicas[NodeId{member.server()}];
     replica.last_member_epoch = volume.epoch();
@@ -327,6 +338,17 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
   }
   check_committed_epoch(volume);
   check_delete_orders(volume);
+}
+
+void InvariantMonitor::check_possible_loss(const proto::Volume& volume) {
+  VolumeState& state = volumes_[volume.spec().id()];
+  const proto::DataLoss& loss = volume.possible_loss();
+  if (loss.epoch() > state.possible_loss_epoch) {
+    state.possible_loss_epoch = loss.epoch();
+    require(state.replicas[NodeId{loss.server()}].is_given_up,
+            "volume={} reports a possible loss on {}, whose replica was not given up",
+            volume.spec().id(), NodeId{loss.server()});
+  }
 }
 
 // The committed epoch is the last activation, or the one that a head has just ended.

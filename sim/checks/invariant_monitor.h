@@ -41,6 +41,9 @@ class InvariantMonitor {
   // The operator is about to accept the loss of committed records of `volume`. Their indexes may
   // then be reused, and a replica may be emptied beside a full member or in a salvage.
   void discard_history(VolumeId volume);
+  // A restarted chain may continue without `server`, until that next prepares an epoch of it. Only
+  // such a replica may then return with a possible loss. A `volume` of 0 selects all.
+  void give_up_replica(NodeId server, VolumeId volume = 0);
   // Lets a forced rebuild commit an earlier epoch of `volume`, whose history must still survive.
   void allow_outdated_record(VolumeId volume) { volumes_[volume].may_have_outdated_record = true; }
   // No disk holds those records any more, so no further replica may be emptied.
@@ -85,6 +88,7 @@ class InvariantMonitor {
     Epoch last_member_epoch = 0;
     Epoch last_full_epoch = 0;  // The highest prepared epoch that it reported without gaps.
     bool has_delete_order = false;
+    bool is_given_up = false;
   };
   struct VolumeState {
     std::map<Epoch, ServerSet> activations;
@@ -92,6 +96,7 @@ class InvariantMonitor {
     absl::flat_hash_map<LogIndex, std::uint32_t> committed_checksums;
     LogModel model;
     Epoch last_served_epoch = 0;
+    Epoch possible_loss_epoch = 0;  // Of the last that was checked.
     // The last activation if a head has made it and the config service has not committed it yet.
     Epoch uncommitted_epoch = 0;
     Epoch last_io_epoch = 0;  // In which a record was appended or a read was answered.
@@ -118,6 +123,7 @@ class InvariantMonitor {
   void record_status(NodeId server, const proto::ReplicaStatus& status);
   void record_change_request(NodeId head, const proto::ChangeRequest& request);
   void record_full_epoch(NodeId server, VolumeId volume, Epoch epoch);
+  void check_possible_loss(const proto::Volume& volume);
   void check_committed_epoch(const proto::Volume& volume);
   void record_volume(const proto::Volume& volume);
 

@@ -7,6 +7,7 @@
 
 #include "config/api/request_target.h"
 #include "sim/checks/violation.h"
+#include "wire/rollback.h"
 
 namespace catena::sim {
 namespace {
@@ -69,10 +70,26 @@ void send_request(Cluster& cluster, admin::Request request, AdminCompletion comp
   });
 }
 
+// Tells the monitor without which replicas `request` lets a restarted chain continue.
+void give_up_replicas(Cluster& cluster, const admin::Request& request) {
+  const auto& names = cluster.get_metadata().get_volume_names();
+  const auto confirmed = names.find(request.confirm_witness().name());
+  for (const NodeId server : cluster.list_nodes(Role::kStorage)) {
+    const std::string name = format_node_id(server);
+    if (request.remove_server().server() == name ||
+        std::ranges::count(request.skip_servers().servers(), name) != 0) {
+      cluster.get_monitor().give_up_replica(server);
+    } else if (confirmed != names.end() && request.confirm_witness().server() != name &&
+               !has_unaccepted_possible_loss(
+                   cluster.get_metadata().find_volume(confirmed->second)->volume())) {
+      cluster.get_monitor().give_up_replica(server, confirmed->second);
+    }
+  }
+}
+
 // Adds the idempotency key and the expected_id, as the CLI does before its first attempt.
 admin::Request prepare_request(Cluster& cluster, admin::Request request) {
-  cluster.allows_possible_loss |=
-      request.has_skip_servers() || request.has_remove_server() || request.has_confirm_witness();
+  give_up_replicas(cluster, request);
   if (request.idempotency_key().empty()) {
     request.set_idempotency_key(fmt::format("k{}", cluster.allocate_request_number()));
   }

@@ -268,7 +268,7 @@ void Cluster::erase_disk(NodeId id) {
   spdlog::info("fault: erase the disk of {}", id);
   DiskImage& image = get_node(id).image;
   image = DiskImage(image.get_size());
-  allows_possible_loss = true;
+  monitor_.give_up_replica(id);
 }
 
 }  // namespace catena::sim

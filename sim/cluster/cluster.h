@@ -125,8 +125,6 @@ class Cluster {
   // Set once every copy of a map page may be damaged. Its range beyond the guests' blocks stays
   // lost.
   bool allows_lost_ranges = false;
-  // Set once a command or a blank disk may let a restarted chain resume without one of its members.
-  bool allows_possible_loss = false;
   // Until it is set, the config replicas' Unix time is 0, so that volume ids count from 1.
   bool has_wall_clock = false;
 

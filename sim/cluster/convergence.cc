@@ -117,14 +117,12 @@ Status check_slots(Cluster& cluster) {
 }
 
 // Acts as the operator for writes that were in flight at a power loss. The monitors still require
-// that no acknowledged one is lost.
+// that no acknowledged one is lost, and that the replica with those writes was given up.
 void release_possible_losses(Cluster& cluster) {
   std::vector<std::string> requests;
   for (const auto& [name, id] : cluster.get_metadata().get_volume_names()) {
     const proto::Volume& volume = cluster.get_metadata().find_volume(id)->volume();
     if (has_unaccepted_possible_loss(volume)) {
-      require(cluster.allows_possible_loss,
-              "volume={} reports a possible loss, but no member was given up", id);
       requests.push_back(
           fmt::format("confirm_witness {{ name: '{}' server: '{}' accept_loss: true }}", name,
                       NodeId{volume.members(0).server()}));

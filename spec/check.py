@@ -232,6 +232,8 @@ MISTAKES: dict[str, AnyBounds] = {
     "ONE_CONFIRMATION_ENDS_ALL_LEASES": LeaseBounds(),
     "ONE_GRANT_SUFFICES": LeaseBounds(server_count=4),
     "RESTARTED_GRANTOR_FORGETS_LEASES": LeaseBounds(max_restarts=1),
+    "BLANK_DISK_OUTDATES_UNRECORDED_ONE": FreshnessBounds(),
+    "UNSTAMPED_COPY_IS_UNKNOWN": FreshnessBounds(),
     "ONE_STAMP_PER_PROCESS": FreshnessBounds(),
     "REBUILD_KEEPS_STAMPS": FreshnessBounds(),
     "REPLACED_DISK_IS_FORGOTTEN": FreshnessBounds(),

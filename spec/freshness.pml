@@ -3,7 +3,8 @@
  *
  * A write is covered once a stamp that the server took after it is committed, or the server has
  * seen no reason for another stamp. No disk that lacks a covered write of the last active epoch may
- * be reported as fresh. chain.pml checks what a chain change makes of the reports.
+ * be reported as fresh, nor as unknown unless a rebuild has followed that write.
+ * chain.pml checks what a chain change makes of the reports.
  *
  * Abstractions:
  * - A message is delivered in one step, or never. A crash loses what is not durable.
@@ -23,7 +24,8 @@ typedef Stamp {
   byte value;
   /* The stamps of the disk that this one has replaced. */
   byte replaced_begin;
-  byte replaced_end
+  byte replaced_end;
+  byte unrecorded_end         /* The first stamp of a blank disk, if none was recorded then. */
 }
 
 typedef Disk {
@@ -56,11 +58,13 @@ byte last_epoch;
 /* History and bounds, which the protocol does not read. */
 byte acknowledged_count;
 byte covered_count;
+byte recorded_count;          /* Those that were covered since the last rebuild. */
 byte restart_count;
 byte exchange_count;
 byte rebuild_count;
 bool is_original = true;      /* Then `disk` must not be judged stale. */
 byte original_slot = SLOT_COUNT;
+byte unrecorded_slot = SLOT_COUNT;  /* Of an original that gave way to a blank disk. */
 
 hidden Disk spare;
 hidden byte verdict;
@@ -70,13 +74,15 @@ hidden byte verdict;
 inline copy_stamp(destination, origin) {
   destination.value = origin.value;
   destination.replaced_begin = origin.replaced_begin;
-  destination.replaced_end = origin.replaced_end
+  destination.replaced_end = origin.replaced_end;
+  destination.unrecorded_end = origin.unrecorded_end
 }
 
 inline clear_stamp(target) {
   target.value = 0;
   target.replaced_begin = 0;
-  target.replaced_end = 0
+  target.replaced_end = 0;
+  target.unrecorded_end = 0
 }
 
 inline copy_disk(destination_disk, origin_disk) {
@@ -112,6 +118,11 @@ inline judge_disk() {
   :: heard.replaced_begin <= disk.stamp.value && disk.stamp.value < heard.replaced_end ->
      verdict = FRESH
 #endif
+#if defined(MISTAKE_UNSTAMPED_COPY_IS_UNKNOWN)
+  :: disk.stamp.value < heard.unrecorded_end -> verdict = UNKNOWN
+#elif !defined(MISTAKE_BLANK_DISK_OUTDATES_UNRECORDED_ONE)
+  :: disk.stamp.value != 0 && disk.stamp.value < heard.unrecorded_end -> verdict = UNKNOWN
+#endif
   :: else
   fi;
   pending_freshness = (is_active -> pending_freshness : MAX(pending_freshness, verdict))
@@ -135,7 +146,9 @@ inline start_stamp() {
   if
   :: disk.stamp.value < heard.value ->
      next_stamp.replaced_begin = heard.value;
-     next_stamp.replaced_end = last_stamp
+     next_stamp.replaced_end = last_stamp;
+     next_stamp.unrecorded_end = 0
+  :: disk.stamp.value == 0 && heard.value == 0 -> next_stamp.unrecorded_end = last_stamp
   :: else
   fi;
   has_changed = false;
@@ -160,6 +173,7 @@ inline check_seal_report() {
 #endif
   verdict = MAX(disk.freshness, pending_freshness);
   assert(disk.epoch != last_epoch || verdict != FRESH || disk.write_count >= covered_count);
+  assert(disk.epoch != last_epoch || verdict == STALE || disk.write_count >= recorded_count);
   assert(!is_original || verdict != STALE)
 }
 
@@ -191,6 +205,7 @@ end:
        has_changed = true;
        acknowledged_count = 0;
        covered_count = 0;
+       recorded_count = 0;
        original_slot = SLOT_COUNT
      }
   :: d_step {
@@ -214,7 +229,9 @@ end:
        select(slot : 0 .. SLOT_COUNT - 1);
        d_step {
          /* The original must be recognized after one stale disk, if its stamp was committed. */
-         is_original = slot == original_slot && disk.freshness == STALE;
+         is_original = (slot == original_slot && disk.freshness == STALE) || slot == unrecorded_slot;
+         unrecorded_slot = (exchange_count == 0 && heard.value == 0 && disk.stamp.value != 0 &&
+                            slots[slot].stamp.value == 0 -> slot : SLOT_COUNT);
          original_slot = (exchange_count == 0 && committed.value == disk.stamp.value -> slot
                                                                                       : SLOT_COUNT);
          exchange_count++;
@@ -235,7 +252,8 @@ end:
   :: d_step { heard.value > committed.value -> copy_stamp(heard, committed) }  /* An election. */
   :: d_step {
        is_active && step == IDLE && !NEEDS_STAMP && committed.value == disk.stamp.value ->
-       covered_count = acknowledged_count
+       covered_count = acknowledged_count;
+       recorded_count = acknowledged_count
      }
 #ifdef MISTAKE_REBUILD_KEEPS_STAMPS
   :: d_step { copy_stamp(backup, committed) }
@@ -243,6 +261,7 @@ end:
   :: d_step {
        rebuild_count < MAX_REBUILDS ->
        rebuild_count++;
+       recorded_count = 0;
        original_slot = SLOT_COUNT;
        copy_stamp(committed, backup);
        copy_stamp(heard, backup)

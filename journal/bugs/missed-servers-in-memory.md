@@ -17,8 +17,8 @@ Each guard read another subset. Two guards also took silence for an answer: no s
 
 **Fix.** `catalog/missed_servers.h` has the one predicate, over the servers' records, and the set is gone. A reported later epoch is committed in its volume's record, so it
 also outlasts the disks that reported it. A disk without a config revision, or other than the one that the store or an activation names, is recorded as blank and counts among the servers that cannot tell.
-A missed server stays missed on a blank disk. That disk's stamps make the original stale, so its volumes then need `--accept-loss`. Not recording them was tried and undone: a tester showed that old
-copies of the blank disk then passed as fresh (`test_old_disks_of_missed_servers.py`). A stamp for each disk id would serve both.
+A missed server stays missed on a blank disk. That disk's stamps made the original stale, so its volumes then needed `--accept-loss`. Not recording them was tried and undone: a tester showed that old
+copies of the blank disk then passed as fresh (`test_old_disks_of_missed_servers.py`). [A later fix](blank-disk-outdated-the-original.md) serves both.
 The first version also counted a member's disk that was replaced after it had reported, as release 0.3.0 does. A tester showed that one disk replacement then stopped a healthy volume, any time after
 a forced rebuild (`test_disk_replacement_after_forced_rebuild.py`). Release 0.3.0 records no blank disk, so finish a rebuild before upgrading.
 

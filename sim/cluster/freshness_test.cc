@@ -439,7 +439,9 @@ TEST_F(MissedChainTest, ServersThatFirstStartOnBlankDisksStayMissed) {
     cluster_->stop_node(later_chain[index], StopMode::kPowerLoss);
     cluster_->get_node(later_chain[index]).image = images_[index];
   }
-  adopt_and_confirm(later_chain[0]);  // The blank disks' stamps have made the originals stale.
+  start_servers_except({});
+  ASSERT_EQ(execute_request("rebuild {}"), "");
+  expect_every_write();
 }
 
 TEST_F(MissedChainTest, OnlyMissedServerNeedsNoRebuildAfterItsDiskIsReplaced) {

@@ -46,6 +46,9 @@ void DiskStamper::start_stamp(const proto::StampOffer& offer) {
   if (stamp_.value() < offer.recorded().value()) {
     next_stamp.set_replaced_begin(offer.recorded().value());
     next_stamp.set_replaced_end(offer.next_value());
+    next_stamp.clear_unrecorded_end();
+  } else if (stamp_.value() == 0) {
+    next_stamp.set_unrecorded_end(offer.next_value());
   }
   is_stamping_ = true;
   store_.sync(lifetime_.guard([this, next_stamp] {

@@ -20,7 +20,7 @@ inline bool is_replaced_since(const proto::DiskStamp& stamp, std::uint64_t term)
 
 // Returns the verdict on a disk that holds the stamp `value`.
 inline proto::Freshness check_stamp(std::uint64_t value, const proto::DiskStamp& recorded) {
-  if (recorded.value() == 0) {
+  if (recorded.value() == 0 || (value != 0 && value < recorded.unrecorded_end())) {
     return proto::FRESHNESS_UNKNOWN;
   }
   const bool is_replaced_disk =

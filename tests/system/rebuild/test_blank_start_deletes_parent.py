@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from clone_support import create_parent, create_separate_clone
+from clone_support import PARENT_BLOCK, create_parent, create_separate_clone
 from harness import require_condition
 from metadata_support import (list_volume_names, rebuild_metadata_store, replace_metadata_store,
                               require_server_count, wait_for_stamps)
@@ -46,3 +46,4 @@ def test_missed_clone_keeps_its_parent(start_cluster, has_blank_start):
 
     require_condition("clone" in list_volume_names(cluster), "the clone is not restored")
     assert cluster.run_json("volume", "list", "--search", "+deleted"), "the parent is deleted"
+    assert cluster.connect_client("clone").read_data(0) == PARENT_BLOCK

@@ -60,5 +60,5 @@ The first and the third were removed later: see [the rollback](../bugs/snapshots
 - A damaged retained replica cannot be repaired from a source with a newer table until it rejoins.
 - With snapshots, the simulator lets a block be lost that was intact only on a surplus replica, and changes no table while blocks are
   lost on all copies. It checks no space in a seed that has damaged map pages on all servers.
-- `status` estimates what snapshots hold as the smaller of the bytes before the last snapshot and after the first. New blocks inflate
-  that, and trims do not count.
+- `status` estimated what snapshots hold as the smaller of the bytes before the last snapshot and after the first, until
+  [the servers counted it](../bugs/snapshots-of-trimmed-blocks.md).

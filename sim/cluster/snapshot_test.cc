@@ -128,11 +128,22 @@ TEST_F(SnapshotScenarioTest, ConcurrentSnapshotsStayWithinTheQuota) {
   EXPECT_THAT(results, testing::UnorderedElementsAre(true, false));
 }
 
-// An open bug: the estimate counts later writes, and no server knows which blocks a trim hides.
-TEST_F(SnapshotScenarioTest, ExpectedFailureStatusOmitsASnapshotOfTrimmedBlocks) {
+TEST_F(SnapshotScenarioTest, StatusNamesASnapshotOfTrimmedBlocks) {
   start_with_snapshot({.server_count = 3, .rack_count = 3, .capacity_blocks = 150});
   get_guest().zero({0, kVolumeBlocks * kSectorsPerBlock});
   workload_->wait_until_idle("trim");
+
+  EXPECT_THAT(find_space_warning().value_or(admin::Problem()).reason(),
+              HasSubstr("those of volume 'v1' hold about 512 KiB"));
+}
+
+TEST_F(SnapshotScenarioTest, StatusDoesNotCountNewBlocksAsHeldBySnapshots) {
+  start_cluster({.server_count = 3, .rack_count = 3, .capacity_blocks = 150});
+  workload_->create_volume(kVolumeBlocks, {kFirstGateway}, {});
+  workload_->wait_until_idle("volume creation");
+  overwrite_blocks(kVolumeBlocks / 2);
+  snapshots_.emplace(*cluster_, *workload_).create_snapshots();
+  complete_write({kVolumeBlocks / 2 * kSectorsPerBlock, kVolumeBlocks * kSectorsPerBlock});
 
   EXPECT_FALSE(find_space_warning().has_value());
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
 #include "base/probe.h"
 #include "chain/backfill.h"
 #include "chain/damage.h"
@@ -496,6 +497,11 @@ proto::ReplicaStatus Replica::make_status() {
     if (reported_table_index_ != 0) {
       *status.mutable_snapshots() = summarize_snapshots(context_.store, *log_);
     }
+    if (live_blocks_.commit_index != 0) {
+      status.set_snapshot_only_bytes(
+          std::min(status.snapshots().snapshot_bytes(),
+                   subtract_saturating(reported_used_blocks_, live_blocks_.count) * kBlockSize));
+    }
     status.set_record_revision(log_->get_activation().revision());
     log_->get_owner_table().fill_status(status);
     if (const proto::ChainDecision* decision = log_->find_decision()) {
@@ -509,6 +515,18 @@ bool Replica::has_unreported_usage() const {
   return context_.store.get_used_blocks(volume_) != reported_used_blocks_ ||
          (log_ && (log_->get_damaged_blocks() != reported_damaged_blocks_ ||
                    log_->get_layout().index != reported_table_index_));
+}
+
+bool Replica::needs_live_block_count() const {
+  return log_ && log_->is_full() && !log_->get_layout().snapshot_indexes.empty() &&
+         log_->get_commit_index() != live_blocks_.commit_index;
+}
+
+void Replica::set_live_blocks(const LiveBlocks& blocks) {
+  if (const LiveBlocks previous = std::exchange(live_blocks_, blocks);
+      previous.commit_index == 0 || previous.count != blocks.count) {
+    context_.host.report_background_status(volume_);
+  }
 }
 
 bool Replica::is_obsolete(TimePoint now) const {
@@ -566,6 +584,7 @@ void Replica::remove_log() {
     context_.store.remove_replica(volume_);
   }
   first_prepared_epoch_ = 0;
+  live_blocks_ = {};
 }
 
 void Replica::stop_service() {

@@ -22,6 +22,12 @@ namespace catena {
 // prepared on its disk.
 class Replica {
  public:
+  // See LiveBlockCounter.
+  struct LiveBlocks {
+    LogIndex commit_index = 0;  // When the count began. 0 without a count.
+    std::uint64_t count = 0;
+  };
+
   Replica(ChainContext& context, VolumeId volume, std::optional<ReplicaLog> log = std::nullopt);
 
   // Commands of the config leader. Each is idempotent and adds its report to the host's.
@@ -76,6 +82,9 @@ class Replica {
   [[nodiscard]] proto::ReplicaStatus make_status();
   // Returns whether the used space, the snapshots or the damage differ from the last status.
   [[nodiscard]] bool has_unreported_usage() const;
+  // Returns whether it is full, has snapshots, and has changed since the last count.
+  [[nodiscard]] bool needs_live_block_count() const;
+  void set_live_blocks(const LiveBlocks& blocks);
   // Returns whether the object can be dropped: it stores nothing and had no recent command.
   [[nodiscard]] bool is_obsolete(TimePoint now) const;
 
@@ -122,6 +131,7 @@ class Replica {
   std::uint64_t reported_used_blocks_ = 0;
   LogIndex reported_table_index_ = 0;
   IntervalSet reported_damaged_blocks_;
+  LiveBlocks live_blocks_;
   TimePoint last_command_time_;
   GrantedLeases leases_;
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.

@@ -496,6 +496,7 @@ void ReplicaTable::run_maintenance() {
            replicas_.erase(entry.first) > 0;
   });
   report_usage();
+  live_block_counter_.handle_tick();
   maintenance_timer_.start(kMaintenanceInterval, [this] { run_maintenance(); });
 }
 

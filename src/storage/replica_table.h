@@ -13,6 +13,7 @@
 #include "storage/config_link.h"
 #include "storage/disk_stamper.h"
 #include "storage/exclusion_participant.h"
+#include "storage/live_block_counter.h"
 #include "storage/status_batch.h"
 #include "storage/storage_options.h"
 #include "wire/revocation_log.h"
@@ -87,6 +88,7 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   std::set<VolumeId> stored_volumes_;
   ExclusionParticipant exclusion_{context_, owned_replicas_,
                                   std::bind_front(&ReplicaTable::apply_change_request, this)};
+  LiveBlockCounter live_block_counter_{context_, owned_replicas_};
   std::uint64_t inventory_digest_ = 0;
   proto::ServerMetadata metadata_;
   bool is_metadata_dirty_ = false;

@@ -102,6 +102,7 @@ VolumeState* apply_status(ChainTable& chains, const ServerState& server,
               .record_revision = status.record_revision(),
               .attachment_sequence = status.attachment_sequence(),
               .used_bytes = status.used_bytes(),
+              .snapshot_only_bytes = status.snapshot_only_bytes(),
               .missing_bytes = status.missing_bytes(),
               .sequence = status.sequence()};
   if ((previous.prepared_epoch == 0) != (replica->prepared_epoch == 0)) {

@@ -37,6 +37,7 @@ struct ReplicaState {
   std::uint64_t record_revision = 0;
   std::uint64_t attachment_sequence = 0;
   std::uint64_t used_bytes = 0;
+  std::uint64_t snapshot_only_bytes = 0;
   std::uint64_t missing_bytes = 0;
   std::uint64_t sequence = 0;
 };

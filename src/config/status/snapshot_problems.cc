@@ -15,12 +15,6 @@ constexpr double kMinSnapshotShare = 0.05;
 // Each costs a pass over its replicas, and a whole zone may be above kMinUsedShare.
 constexpr std::size_t kMaxExaminedServerCount = 32;
 
-// No server knows which blocks a later write has replaced, so this counts each such write.
-std::uint64_t estimate_snapshot_bytes(const ZoneView& zone, VolumeId id) {
-  const proto::SnapshotSummary& summary = zone.catalog.get_snapshots().get_summary(id);
-  return std::min(summary.snapshot_bytes(), summary.later_bytes());
-}
-
 double get_capacity_share(const ServerState& server, std::uint64_t byte_count) {
   return static_cast<double>(byte_count) /
          static_cast<double>(std::max<std::uint64_t>(server.heartbeat.space().capacity_bytes(), 1));
@@ -47,9 +41,11 @@ std::optional<Problem> find_snapshot_space_problem(const ZoneView& zone) {
     std::vector<std::pair<std::uint64_t, VolumeId>> holders;
     std::uint64_t total_bytes = 0;
     for (const VolumeId id : zone.chains.get_inventory(server->id).volumes) {
-      if (const std::uint64_t byte_count = estimate_snapshot_bytes(zone, id); byte_count != 0) {
-        holders.emplace_back(byte_count, id);
-        total_bytes += byte_count;
+      if (const ReplicaState* replica = find_replica(zone.get_volume(id), server->id);
+          replica != nullptr && replica->snapshot_only_bytes != 0 &&
+          !zone.get_volume(id).record.volume().is_deleted()) {
+        holders.emplace_back(replica->snapshot_only_bytes, id);
+        total_bytes += replica->snapshot_only_bytes;
       }
     }
     if (get_capacity_share(*server, total_bytes) >= kMinSnapshotShare) {
@@ -60,7 +56,9 @@ std::optional<Problem> find_snapshot_space_problem(const ZoneView& zone) {
   if (volumes.empty()) {
     return std::nullopt;
   }
-  std::ranges::copy(volumes | std::views::values, std::back_inserter(problem.volumes));
+  std::set<VolumeId> listed_ids;  // The replicas of a volume may differ.
+  std::ranges::copy_if(volumes | std::views::values, std::back_inserter(problem.volumes),
+                       [&](VolumeId id) { return listed_ids.insert(id).second; });
   const std::string& name = zone.get_volume(problem.volumes.front()).record.volume().spec().name();
   problem.reason = fmt::format(
       "snapshots are filling {}, up to {:.0f}% so far; those of volume {} hold about {} on each "

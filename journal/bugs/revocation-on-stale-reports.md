@@ -14,6 +14,6 @@ Refusing beside any silent gateway was rejected: in a large zone one is nearly a
 
 **Cost.** Beside a silent gateway, a status of each member of the tenant's volumes. A client there counts whichever of the tenant's credentials it uses.
 
-**What remains.** A client that reads only a snapshot leaves no trace in the chain.
+**What remained.** A client that read only a snapshot [left no trace in the chain](revocation-missed-snapshot-reader.md).
 
 **Tests.** `test_revocation_misses_unreported_client.py` and `test_revocation_overlooks_deleted_volume.py` in `tests/system/guards/`.

@@ -142,5 +142,46 @@ TEST_F(ClientGuardTest, NextLeaderOpensTheVolumeOfADeletionThatHasNotCommitted) 
   EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
 }
 
+class RevocationGuardTest : public ClientGuardTest {
+ protected:
+  RevocationGuardTest() {
+    for (const char* text : {"add_credential { tenant: 'default' identity: 'host' }",
+                             "create_snapshot { name: 'v1' snapshot: 's' }"}) {
+      execute_admin_request(*cluster_, parse_admin_request(text)).value();
+    }
+    world_.run_for(5s);
+    cut_off_from_config_service(kFirstGateway);
+  }
+
+  void open_snapshot() {
+    const Node& node = cluster_->get_node(kFirstGateway);
+    bool is_found = false;
+    node.process->get_loop().defer([&] {
+      node.gateway->find_volume("v1@s", {}, [&](const auto& spec) { is_found = spec.has_value(); });
+    });
+    ASSERT_TRUE(world_.run_until([&] { return is_found; }, 10s));
+  }
+
+  bool try_revocation() {
+    const auto response = execute_admin_request(
+        *cluster_, parse_admin_request("revoke_credential { identity: 'host' }"));
+    return response || response.error().code != ErrorCode::kFailedPrecondition;
+  }
+};
+
+TEST_F(RevocationGuardTest, SnapshotWithoutAReaderPreventsNoRevocation) {
+  EXPECT_TRUE(try_revocation());
+}
+
+TEST_F(RevocationGuardTest, SnapshotReaderOnASilentGatewayIsSeenAlsoAfterAChainChange) {
+  open_snapshot();
+  EXPECT_FALSE(try_revocation());
+
+  start_drain(chain_.back());
+  world_.run_for(60s);
+  ASSERT_NE(get_chain(), chain_);
+  EXPECT_FALSE(try_revocation());
+}
+
 }  // namespace
 }  // namespace catena::sim

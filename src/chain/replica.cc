@@ -19,6 +19,7 @@ constexpr Duration kCommandMemory = 120s;
 constexpr Duration kRefusalMemory = 1s;
 constexpr Duration kMinReportedStall = 100ms;
 constexpr Duration kConnectionPollInterval = 10ms;
+constexpr std::size_t kMaxSnapshotGatewayCount = 32;
 constexpr int kMaxConnectionPollCount = 25;  // The head then repeats its probe.
 
 std::optional<ChainPosition> find_position(const proto::Volume& volume, NodeId self) {
@@ -502,6 +503,9 @@ proto::ReplicaStatus Replica::make_status() {
           std::min(status.snapshots().snapshot_bytes(),
                    subtract_saturating(reported_used_blocks_, live_blocks_.count) * kBlockSize));
     }
+    for (const NodeId gateway : snapshot_gateways_) {
+      status.add_snapshot_gateways(std::to_underlying(gateway));
+    }
     status.set_record_revision(log_->get_activation().revision());
     log_->get_owner_table().fill_status(status);
     if (const proto::ChainDecision* decision = log_->find_decision()) {
@@ -531,6 +535,15 @@ void Replica::set_live_blocks(const LiveBlocks& blocks) {
 
 bool Replica::is_obsolete(TimePoint now) const {
   return !log_ && now - last_command_time_ > kCommandMemory;
+}
+
+void Replica::record_snapshot_lookup(NodeId gateway) {
+  if (std::ranges::count(snapshot_gateways_, strip_shard(gateway)) == 0 &&
+      snapshot_gateways_.size() <= kMaxSnapshotGatewayCount) {
+    snapshot_gateways_.push_back(snapshot_gateways_.size() < kMaxSnapshotGatewayCount
+                                     ? strip_shard(gateway)
+                                     : NodeId::kNone);
+  }
 }
 
 void Replica::record_refusal() {
@@ -592,6 +605,7 @@ void Replica::stop_service() {
   seal_lifetime_.reset();
   member_.reset();
   held_requests_.clear();
+  snapshot_gateways_.clear();
   log_fetcher_.reset();
   fetched_prepare_.reset();
 }

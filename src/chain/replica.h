@@ -88,6 +88,8 @@ class Replica {
   // Returns whether the object can be dropped: it stores nothing and had no recent command.
   [[nodiscard]] bool is_obsolete(TimePoint now) const;
 
+  // Records that `gateway` has asked for the snapshot table, as it does to open a snapshot.
+  void record_snapshot_lookup(NodeId gateway);
   // Records that a request for the stored epoch could not be served, which is reported as a stall.
   void record_refusal();
   // Returns whether more ticks are needed.
@@ -134,6 +136,7 @@ class Replica {
   LiveBlocks live_blocks_;
   TimePoint last_command_time_;
   GrantedLeases leases_;
+  std::vector<NodeId> snapshot_gateways_;                         // See ReplicaStatus.
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.
 
   // Of the first fetch since the seal. The leader and a standby runner may choose different base

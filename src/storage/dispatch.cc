@@ -140,7 +140,10 @@ void dispatch_owner_answer(ReplicaTable& table, NodeId sender, const Buffer& bod
 template <typename Handler>
 void dispatch_read(ReplicaTable& table, NodeId gateway, const ReadRequest& request,
                    std::optional<ReadView> view, Handler handler) {
-  const Replica* replica = table.find_replica(request.volume);
+  Replica* replica = table.find_replica(request.volume);
+  if (replica != nullptr && request.kind == ReadKind::kSnapshotTable) {
+    replica->record_snapshot_lookup(gateway);
+  }
   if (ChainMember* member = replica == nullptr ? nullptr : replica->find_member(request.epoch)) {
     // A hidden volume is reverted, so a gateway that is cut off must not use its live blocks.
     if (const proto::Volume& record = replica->find_log()->get_activation();

@@ -1,6 +1,7 @@
 #include "config/api/revocation_guard.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/assign_or_return.h"
 #include "config/api/admin_tenants.h"
@@ -31,6 +32,17 @@ std::vector<NodeId> list_silent_gateways(const ZoneView& zone, TimePoint time) {
     }
   }
   return gateways;
+}
+
+// Returns the time of the oldest report among the threads of `gateways`.
+TimePoint get_oldest_report_time(const ZoneView& zone, const std::vector<NodeId>& gateways) {
+  TimePoint time = kNever;
+  for (const NodeId id : gateways) {
+    for (const auto& [shard, report] : zone.guests.gateways.at(id).reported_shards) {
+      time = std::min(time, report.time);
+    }
+  }
+  return time;
 }
 
 Status check_unused(const ZoneView& zone, const std::string& identity) {
@@ -89,6 +101,7 @@ class CredentialGuard {
       query_time_ = now;
       unchecked_ids_ = list_accessible_volumes(context_.catalog, identity_);
       for (const VolumeId id : unchecked_ids_) {
+        statuses_[id] = context_.chains.collect_statuses(id);
         context_.chains.request_client_reports(id);
       }
     }
@@ -113,7 +126,10 @@ class CredentialGuard {
     return volume != nullptr && !volume->record.volume().is_deleted() &&
            (!check_unreported_clients(zone_.chains, *volume, query_time_) ||
             std::ranges::find_first_of(volume->session_gateways, gateways) !=
-                volume->session_gateways.end());
+                volume->session_gateways.end() ||
+            (zone_.catalog.get_snapshots().get_summary(id).snapshot_count() != 0 &&
+             may_have_snapshot_reader(zone_.chains, *volume, *statuses_.at(id), gateways,
+                                      get_oldest_report_time(zone_, gateways))));
   }
 
   const AdminContext& context_;
@@ -122,6 +138,7 @@ class CredentialGuard {
   TimePoint start_time_ = zone_.get_time();
   TimePoint query_time_ = kNever;
   std::vector<VolumeId> unchecked_ids_;
+  std::map<VolumeId, std::shared_ptr<const StatusesByServer>> statuses_;
 };
 
 }  // namespace

@@ -157,4 +157,21 @@ Status check_unreported_clients(const ChainTable& chains, const VolumeState& vol
   return {};
 }
 
+bool may_have_snapshot_reader(const ChainTable& chains, const VolumeState& volume,
+                              const StatusesByServer& statuses, std::span<const NodeId> gateways,
+                              TimePoint time) {
+  const proto::Volume& record = volume.record.volume();
+  const auto is_selected = [&](std::uint32_t gateway) {
+    return gateway == 0 || std::ranges::count(gateways, NodeId{gateway}) != 0;
+  };
+  const auto may_have_served = [&](const proto::Member& member) {
+    const auto status = statuses.find(NodeId{member.server()});
+    return status == statuses.end() || status->second.active_epoch() != record.epoch() ||
+           std::ranges::any_of(status->second.snapshot_gateways(), is_selected);
+  };
+  // A server of version 0.3.0 lists no gateway.
+  return !chains.catalog.is_format_4_enabled() || volume.activation_time >= time ||
+         std::ranges::any_of(record.members(), may_have_served);
+}
+
 }  // namespace catena::config

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,5 +24,10 @@ ServerList list_reporting_members(const ChainTable& chains, const VolumeState& v
 // A gateway that has opened a reader must have reported since.
 Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume,
                                 TimePoint query_time);
+// Returns whether one of `gateways` may have opened a snapshot of `volume` since `time`. Excluding
+// that takes a chain that has served since then, and an entry of each member in `statuses`.
+bool may_have_snapshot_reader(const ChainTable& chains, const VolumeState& volume,
+                              const StatusesByServer& statuses, std::span<const NodeId> gateways,
+                              TimePoint time);
 
 }  // namespace catena::config

@@ -143,6 +143,10 @@ void ChainController::request_client_reports(VolumeId id) {
   }
 }
 
+std::shared_ptr<const StatusesByServer> ChainController::collect_statuses(VolumeId id) {
+  return config::collect_statuses(chains_.get_volume(id));
+}
+
 void ChainController::close_volume(VolumeId id) {
   if (VolumeState* volume = chains_.find_volume(id);
       volume != nullptr && !volume->record.volume().is_deleted()) {

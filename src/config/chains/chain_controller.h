@@ -99,6 +99,8 @@ class ChainController {
   void request_working_chain(VolumeId id, TimePoint start_time);
   // Asks the members for the statuses that check_unreported_clients needs.
   void request_client_reports(VolumeId id);
+  // Returns a map that gets each later status of the volume for as long as it exists.
+  std::shared_ptr<const StatusesByServer> collect_statuses(VolumeId id);
   // See volume_closure.h. Both ignore a deleted volume.
   void close_volume(VolumeId id);
   void reopen_volume(VolumeId id);

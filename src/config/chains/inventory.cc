@@ -71,8 +71,9 @@ VolumeState* apply_status(ChainTable& chains, const ServerState& server,
     handle_decision(chains, *volume, status.decision());
   }
   record_missed_state(chains, server, volume, status);
-  if (const auto statuses = volume->status_collector.lock()) {
-    (*statuses)[server.id] = status;
+  std::erase_if(volume->status_collectors, [](const auto& statuses) { return statuses.expired(); });
+  for (const auto& statuses : volume->status_collectors) {
+    (*statuses.lock())[server.id] = status;
   }
   auto* replica = std::ranges::find(volume->replicas, server.id, &ReplicaState::server);
   if (replica == volume->replicas.end()) {

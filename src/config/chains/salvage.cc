@@ -164,8 +164,8 @@ class Salvage {
         id_(volume.id),
         source_(source),
         request_(std::move(request)),
-        deadline_(chains.get_time() + kSalvageTimeout) {
-    volume.status_collector = statuses_;
+        deadline_(chains.get_time() + kSalvageTimeout),
+        statuses_(collect_statuses(volume)) {
     for (const ReplicaState& replica : volume.replicas) {
       if (replica.prepared_epoch != 0 && is_commandable(chains.get_server(replica.server))) {
         holders_.push_back(replica.server);
@@ -370,7 +370,7 @@ class Salvage {
   admin::SalvageVolumeRequest request_;
   TimePoint deadline_;
   ServerList holders_;
-  std::shared_ptr<StatusesByServer> statuses_ = std::make_shared<StatusesByServer>();
+  std::shared_ptr<const StatusesByServer> statuses_;
   Epoch epoch_ = 0;  // Of the change, once it has started.
   admin::Response response_;
 };

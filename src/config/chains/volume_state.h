@@ -122,7 +122,7 @@ struct VolumeState {
   NodeId confirmed_witness = NodeId::kNone;    // For the last active epoch.
   Confirmation confirmation = Confirmation::kNone;
   TimePoint status_request_time = kDistantPast;
-  std::weak_ptr<StatusesByServer> status_collector;  // Gets every status while a salvage runs.
+  std::vector<std::weak_ptr<StatusesByServer>> status_collectors;  // See collect_statuses.
 
   std::pair<Epoch, LogIndex> session_position;  // Of the replica that reported `session_gateways`.
   absl::InlinedVector<NodeId, 2> session_gateways;
@@ -151,6 +151,13 @@ struct VolumeState {
 inline const ReplicaState* find_replica(const VolumeState& volume, NodeId server) {
   const auto* replica = std::ranges::find(volume.replicas, server, &ReplicaState::server);
   return replica == volume.replicas.end() ? nullptr : replica;
+}
+
+// Returns a map that gets each later status of `volume` for as long as it exists.
+inline std::shared_ptr<const StatusesByServer> collect_statuses(VolumeState& volume) {
+  const auto statuses = std::make_shared<StatusesByServer>();
+  volume.status_collectors.push_back(statuses);
+  return statuses;
 }
 
 // Returns whether the members may serve another epoch than the record has, or lack a rollback.

@@ -38,11 +38,7 @@ class WritePositionQuery {
 
  private:
   void request_statuses(VolumeState& volume) {
-    statuses_ = volume.status_collector.lock();
-    if (!statuses_) {
-      statuses_ = std::make_shared<StatusesByServer>();
-      volume.status_collector = statuses_;
-    }
+    statuses_ = collect_statuses(volume);
     for (const ReplicaState& replica : volume.replicas) {
       if (is_commandable(chains_.get_server(replica.server))) {
         previous_sequences_[replica.server] = replica.sequence;
@@ -92,7 +88,7 @@ class WritePositionQuery {
   ChainTable& chains_;
   std::string name_;
   TimePoint start_time_;
-  std::shared_ptr<StatusesByServer> statuses_;  // Shared with other requests for the volume.
+  std::shared_ptr<const StatusesByServer> statuses_;
   std::map<NodeId, std::uint64_t> previous_sequences_;
 };
 

@@ -8,7 +8,6 @@
 
 **Fix.** The rebuild records every gateway that has a session on some replica.
 
-**Cost.** A retired gateway that left a session behind is reported again, until `catena gateway remove`. The servers cannot tell it from one that
-is down, and forgetting that one would let a fenced client write after a later rollback. `test_removed_gateway_stays_removed` is expected to fail.
+**Cost.** A retired gateway that left a session behind was reported again, until [the servers stored the removals](removed-gateway-after-a-rebuild.md).
 
 **Test.** `test_status_after_rebuild.py`.

@@ -786,6 +786,27 @@ TEST_F(RebuildTest, VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperato
   check_healing();
 }
 
+TEST_F(RebuildTest, RemovedGatewayIsExpectedOnlyIfItHasReturned) {
+  start_with_volume();
+  const auto is_recorded_after_rebuild = [this](const MetadataBatch& backup) {
+    restore_store(backup);
+    EXPECT_EQ(rebuild_store(), "");
+    return cluster_->get_metadata().get_gateways().contains(kFirstGateway);
+  };
+  stop_nodes({kFirstGateway});
+  world_.run_for(10s);
+  const MetadataBatch before_removal = save_store();
+  ASSERT_TRUE(execute_request(fmt::format("remove_gateway {{ gateway: '{}' }}", kFirstGateway)));
+  EXPECT_FALSE(is_recorded_after_rebuild(before_removal));
+  EXPECT_FALSE(is_recorded_after_rebuild({}));
+
+  const MetadataBatch before_return = save_store();
+  cluster_->start_node(kFirstGateway);
+  world_.run_for(10s);
+  stop_nodes({kFirstGateway});
+  EXPECT_TRUE(is_recorded_after_rebuild(before_return));
+}
+
 TEST_F(RebuildTest, ConfirmationOutlastsItsLeader) {
   const std::vector<NodeId> chain = start_with_volume(kSixServers);
   const Epoch epoch = cluster_->get_metadata().find_volume(1)->volume().epoch();

@@ -1,5 +1,7 @@
 #include "config/command_sender.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "wire/codec.h"
 #include "wire/server_set.h"
@@ -28,6 +30,14 @@ void CommandSender::announce_revision() {
     if (is_commandable(server) && get_sent_revision(id) < revision) {
       queue_commands(id, {});
     }
+  }
+}
+
+void CommandSender::announce_removed_gateways() {
+  if (const auto& gateways = chains_.catalog.committed.get_cluster().removed_gateways();
+      !std::ranges::equal(gateways, announced_gateways_)) {
+    announced_gateways_ = gateways;
+    announce_revision();
   }
 }
 
@@ -62,7 +72,11 @@ void CommandSender::send_commands() {
       *header.mutable_stamp_offer() =
           stamps_.make_offer(id, catalog.get_time(), catalog.is_format_3_enabled());
       header.clear_zone_servers();
-      if (recipient.sent_server_numbers != committed.get_server_numbers()) {
+      header.clear_removed_gateways();
+      if (const auto& gateways = committed.get_cluster().removed_gateways();
+          recipient.sent_server_numbers != committed.get_server_numbers() ||
+          !std::ranges::equal(recipient.sent_removed_gateways, gateways)) {
+        *header.mutable_removed_gateways() = recipient.sent_removed_gateways = gateways;
         recipient.sent_server_numbers = committed.get_server_numbers();
         header.set_zone_servers(encode_server_set(recipient.sent_server_numbers));
       }

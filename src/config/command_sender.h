@@ -33,6 +33,8 @@ class CommandSender {
   // Sends the committed revision to the commandable servers that lack it. Any majority of the
   // servers then proves a rollback, also those that took part in no change.
   void announce_revision();
+  // Does that if the committed list of removed gateways has changed since the last call.
+  void announce_removed_gateways();
 
   // Returns the revision in the last commands of this leader, or 0 before the first.
   [[nodiscard]] std::uint64_t get_sent_revision(NodeId server) const;
@@ -43,6 +45,7 @@ class CommandSender {
     bool is_queued = false;
     std::uint64_t sent_revision = 0;
     IntervalSet sent_server_numbers;  // To its current process.
+    google::protobuf::RepeatedField<std::uint32_t> sent_removed_gateways;
   };
 
   std::string& get_command_bytes(NodeId server);
@@ -53,6 +56,7 @@ class CommandSender {
   const StampTable& stamps_;
   absl::flat_hash_map<NodeId, Recipient> recipients_;
   std::vector<NodeId> queued_servers_;
+  google::protobuf::RepeatedField<std::uint32_t> announced_gateways_;
   Task send_task_;
 };
 

@@ -278,6 +278,7 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
       cluster.credentials_revision() == cluster.revision()) {
     components_.commands.announce_revision();
   }
+  components_.commands.announce_removed_gateways();
 }
 
 void Leader::handle_tick() {

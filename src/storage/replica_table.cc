@@ -103,7 +103,10 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
                         commands.revision() > metadata_.highest_revision();
   metadata_.set_highest_term(commands.term());
   metadata_.set_highest_revision(std::max(metadata_.highest_revision(), commands.revision()));
-  if (!commands.zone_servers().empty() && commands.zone_servers() != metadata_.zone_servers()) {
+  if (!commands.zone_servers().empty() &&
+      (commands.zone_servers() != metadata_.zone_servers() ||
+       !std::ranges::equal(commands.removed_gateways(), metadata_.removed_gateways()))) {
+    *metadata_.mutable_removed_gateways() = commands.removed_gateways();
     metadata_.set_zone_servers(commands.zone_servers());
     is_metadata_dirty_ = true;
     store_metadata();
@@ -341,6 +344,7 @@ void ReplicaTable::send_registration(proto::Registration registration, bool incl
     registration.mutable_deleted_volume_ids()->MergeFrom(metadata_.partly_deleted_volume_ids());
     registration.set_zone_format(metadata_.zone_format());
     registration.set_zone_servers(metadata_.zone_servers());
+    *registration.mutable_removed_gateways() = metadata_.removed_gateways();
     // The process's memory, which `registration` holds already, may reach further back.
     if (const std::uint64_t revision = metadata_.forgotten_revocation_revision();
         std::ranges::count(registration.revocations(), revision, &proto::Revocation::revision) ==

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kGatewayTimeout = 5s;
 constexpr Duration kShardLifetime = 60s;
 constexpr Duration kMinReportPeriod = 1ms;
+// Every server stores them, and every commit has them.
+constexpr int kMaxRemovedGatewayCount = 256;
 
 }  // namespace
 
@@ -44,6 +46,15 @@ Status GatewayRegistry::remove_gateway(NodeId gateway) {
                       kGatewayTimeout / 1s);
   }
   guests_.gateways.erase(gateway);
+  // A leader of version 0.3.0 would keep the entry of a gateway that returns.
+  if (catalog_.is_format_4_enabled()) {
+    catalog_.change_cluster([gateway](proto::ClusterRecord& cluster) {
+      auto& gateways = *cluster.mutable_removed_gateways();
+      gateways.Add(std::to_underlying(gateway));
+      gateways.erase(gateways.begin(),
+                     gateways.end() - std::min(gateways.size(), kMaxRemovedGatewayCount));
+    });
+  }
   catalog_.erase_gateway(gateway);
   return {};
 }
@@ -77,6 +88,11 @@ void GatewayRegistry::write_new_gateways() {
     if (gateway.contact_time != kDistantPast &&
         (record == records.end() ||
          (!gateway.host.empty() && gateway.host != record->second.host()))) {
+      catalog_.change_cluster([id](proto::ClusterRecord& cluster) {
+        auto& gateways = *cluster.mutable_removed_gateways();
+        gateways.erase(std::ranges::remove(gateways, std::to_underlying(id)).begin(),
+                       gateways.end());
+      });
       catalog_.write_gateway(id, gateway.host, CommitPriority::kBackground);
     }
   }

@@ -108,6 +108,7 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
   if (!registration.zone_servers().empty()) {
     server_sets_[server] = {registration.highest_revision(),
                             decode_server_set(registration.zone_servers())};
+    merge_removed_gateways(registration);
   }
   // A server that cannot read its store has told nothing about it.
   if (registration.is_for_rebuild() && registration.disk_id() != 0) {
@@ -154,6 +155,19 @@ std::optional<AdminResult> Rebuild::collect_reports() {
                       missing.size(), fmt::join(missing | std::views::take(10), ", "));
   }
   return std::nullopt;
+}
+
+// A server may have missed the message with a gateway's return.
+void Rebuild::merge_removed_gateways(const proto::Registration& registration) {
+  if (registration.highest_revision() > removal_revision_) {
+    removal_revision_ = registration.highest_revision();
+    removed_gateways_ = registration.removed_gateways();
+  } else if (registration.highest_revision() == removal_revision_) {
+    const auto returned = std::ranges::remove_if(removed_gateways_, [&](std::uint32_t gateway) {
+      return std::ranges::count(registration.removed_gateways(), gateway) == 0;
+    });
+    removed_gateways_.erase(returned.begin(), returned.end());
+  }
 }
 
 void Rebuild::request_activations() {
@@ -391,6 +405,13 @@ void Rebuild::write_servers() {
 
 // A gateway that is down cannot add its own record, and its guests wait.
 void Rebuild::write_gateways() {
+  catalog_.change_cluster([this](proto::ClusterRecord& cluster) {
+    *cluster.mutable_removed_gateways() = removed_gateways_;
+  });
+  for (const std::uint32_t id : removed_gateways_) {
+    session_gateways_.erase(id);
+    catalog_.erase_gateway(NodeId{id});
+  }
   for (const std::uint32_t id : session_gateways_) {
     catalog_.write_gateway(NodeId{id}, /*host=*/"", CommitPriority::kPrompt);
   }

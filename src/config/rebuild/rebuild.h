@@ -37,6 +37,7 @@ class Rebuild {
     IntervalSet numbers;
   };
 
+  void merge_removed_gateways(const proto::Registration& registration);
   void request_activations();
   void update_zone_servers();
   [[nodiscard]] std::vector<NodeId> list_missing_servers() const;
@@ -67,6 +68,10 @@ class Rebuild {
   std::set<NodeId> reported_servers_;
   std::set<NodeId> blank_servers_;  // Those of them that cannot tell what their earlier disk held.
   std::set<std::uint32_t> session_gateways_;
+  // The store's if it is current, or those on which the servers with the highest revision agree.
+  google::protobuf::RepeatedField<std::uint32_t> removed_gateways_ =
+      catalog_.committed.get_cluster().removed_gateways();
+  std::uint64_t removal_revision_ = is_store_current_ ? UINT64_MAX : 0;
   std::map<NodeId, ServerSet> server_sets_;
   IntervalSet zone_servers_;  // Derived from `server_sets_`.
   std::set<std::string> revoked_identities_;

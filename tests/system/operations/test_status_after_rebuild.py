@@ -3,7 +3,8 @@ import time
 
 import pytest
 from harness import HEAL_TIMEOUT, require_condition, wait_until
-from metadata_support import rebuild_metadata_store, replace_metadata_store, wait_for_status
+from metadata_support import (rebuild_metadata_store, replace_metadata_store, wait_for_stamps,
+                              wait_for_status)
 
 
 @pytest.mark.parametrize("is_rebuilt", [False, True], ids=["control", "rebuilt"])
@@ -23,7 +24,6 @@ def test_status_names_stopped_gateway(cluster, is_rebuilt):
     assert cluster.get_status()["summary"]["level"] != "ok", output
 
 
-@pytest.mark.open_bug
 def test_removed_gateway_stays_removed(cluster):
     """Its client has left a session on the replicas."""
     cluster.run("volume", "create", "v", "--size", "4M")
@@ -32,6 +32,7 @@ def test_removed_gateway_stays_removed(cluster):
     cluster.kill("gateway-1")
     require_condition(wait_until(lambda: cluster.try_command("gateway", "remove", "gateway-1"),
                                  HEAL_TIMEOUT), "the removal is refused")
+    wait_for_stamps(cluster)  # The servers then have the last revision.
     replace_metadata_store(cluster, is_restored=False)
     rebuild_metadata_store(cluster)
     assert not wait_for_status(cluster, lambda status: "gateway-1" in str(status["problems"]), 30)

@@ -14,7 +14,7 @@ in the session table, which is a change of the format.
 The command also asked only eight holders, and ignored one whose store had failed, although that may open at the next start.
 It now asks all, and refuses in both cases rather than discard what they hold.
 
-**Not fixed.** A block whose last write is lost still reads as older data or as zeroes, and not as EIO. The offsets existed
+**[Not fixed](offsets-of-lost-writes.md).** A block whose last write is lost still reads as older data or as zeroes, and not as EIO. The offsets existed
 only on the lost replicas. Every block that was not written after the last lost record may be affected, and after the loss of
 the last writes every block may be, so returning EIO would leave nothing to salvage. A later review looked for other
 sources of the offsets. A gateway forgets a write when it is acknowledged. A replica that returns with discarded writes comes after

@@ -341,3 +341,16 @@ These promises of the manual became weaker:
 | `nbd.md` | A handover outlasts an earlier client's write. Two writes that the gateway first sees within 10 ms have no order. Behind a proxy, a write that is abandoned and not resent can follow a new connection's first. |
 | `guarantees.md` | The undetectable loss after a rebuild includes an unforced one with two lost disks, and is narrower for a forced one. Damage to every member after the last read can outlast a former copy. |
 | `architecture.md` | I6 excepts two small transfers, and I7 certain chain changes. These are corrections of the manual, in a commit without code. |
+
+### What became of the looser checks
+
+Another model than the reviewer made these changes.
+
+| Check | Now |
+|---|---|
+| The controls of `test_trimmed_volume_never_heals.py` | A further control has the 80,000 trims again, on servers of 80 MiB. **Not restored on 8 MiB:** 80,000 are 73% of that pool, and [half of it](../bugs/trims-use-up-the-map-of-others.md) is kept for recovery. |
+| `test_forced_rebuild_after_disk_loss.py` | A new case has the lost disk and a survivor that kept running, and allows neither a confirmation nor a recorded loss. A survivor that has restarted **still needs `--accept-loss`**, which the test now requires: the stamps and the other disk are lost, so nothing tells it from an old copy without the write. |
+| A possible loss in the simulator | Restored as far as a true one allows. It must name a replica that a skip, a removal, an erased disk or a confirmation of that volume has given up since it last prepared an epoch. |
+| The stores that 0.3.0 has failed | A new case keeps the chain whole, and requires three copies before the snapshot's deletion. The earlier case remains for a chain that may change; a replica that has left would need a map of 11 MiB on a store of 4 MiB. |
+| `test_blank_start_deletes_parent.py`, `ServersThatFirstStartOnBlankDisksStayMissed` | Restored, with [a fix of the product](../bugs/blank-disk-outdated-the-original.md). |
+| The handover in `ownership.pml` | **Not restored.** The earlier rule [paused a migrated guest](../bugs/handover-lapsed.md) whose source first wrote after the handover. |

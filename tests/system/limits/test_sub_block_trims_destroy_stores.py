@@ -6,7 +6,8 @@ import time
 import pytest
 
 from cluster import REPOSITORY
-from harness import BLOCK_SIZE, CATENA_BINARY, SetupError, make_block, require_condition, wait_until
+from harness import (BLOCK_SIZE, CATENA_BINARY, CONFIG_NODES, SetupError, make_block,
+                     require_condition, wait_until)
 
 SERVERS = ["storage-1", "storage-2", "storage-3"]
 BYSTANDER_BLOCKS = 768  # 3 MiB, on servers of 4 MiB.
@@ -19,8 +20,8 @@ def find_store_failures(cluster):
             for line in path.read_text().splitlines() if "block map area" in line]
 
 
-def run_trims(cluster, volume, trim_size):
-    """Sends TRIM_COUNT trims at random offsets, or stops when two stores have failed."""
+def run_trims(cluster, volume, trim_size, failure_count=2):
+    """Sends TRIM_COUNT trims at random offsets, or until `failure_count` stores have failed."""
     process = subprocess.Popen(
         ["fio", "--name=trim", "--thread", "--ioengine=nbd", f"--uri={cluster.get_nbd_uri(volume)}",
          "--rw=randtrim", f"--bs={trim_size}", "--iodepth=128", "--size=100G", "--norandommap",
@@ -32,7 +33,7 @@ def run_trims(cluster, volume, trim_size):
                 process.wait(1)
                 return
             except subprocess.TimeoutExpired:
-                if len(find_store_failures(cluster)) >= 2:  # The chain cannot continue.
+                if len(find_store_failures(cluster)) >= failure_count:  # The chain has stopped.
                     time.sleep(2)
                     return
         raise SetupError(f"fio ran for over {TRIM_TIMEOUT} s")
@@ -71,7 +72,8 @@ def test_other_volume_survives_trims(start_cluster, has_snapshot, trim_size):
     assert find_store_failures(cluster) == []
 
 
-def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster):
+@pytest.mark.parametrize("may_chain_change", [False, True], ids=["whole_chain", "changing_chain"])
+def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster, may_chain_change):
     cluster = start_cluster(capacity="4M", binary=REPOSITORY / "build/releases/0.3.0/catena")
     cluster.run_command("volume", "create", "bystander", "--size", "16M")
     cluster.run_command("volume", "create", "v", "--size", "100G")
@@ -80,14 +82,19 @@ def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster
     client.write_data(expected_content, 0)
     client.close_connection()
     cluster.run_command("snapshot", "create", "v@s")
-    run_trims(cluster, "v", 512)
-    require_condition(len(find_store_failures(cluster)) >= 2, "the stores have not failed")
+    failure_count = 2 if may_chain_change else 1
+    if not may_chain_change:
+        cluster.connect_client("v").close_connection()
+        cluster.kill(*CONFIG_NODES)
+    run_trims(cluster, "v", 512, failure_count)
+    require_condition(len(find_store_failures(cluster)) >= failure_count, "too few stores failed")
 
-    # A replica that has missed trims cannot catch up before the deletion, so health must wait.
     cluster.stop("gateway-1", "gateway-2")
     cluster.down()
     cluster.binary = CATENA_BINARY
     cluster.up()
+    # A replica that has left the chain has no space for the trims that it has missed.
+    assert may_chain_change or cluster.wait_for_health(), cluster.run_process("status").stdout
 
     client = cluster.connect_client("bystander")
     assert client.read_data(0, BYSTANDER_BLOCKS) == expected_content

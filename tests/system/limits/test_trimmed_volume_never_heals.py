@@ -9,7 +9,6 @@ import pytest
 from harness import BLOCK_SIZE, IO_TIMEOUT, make_block, require_condition
 
 BATCH_SIZE = 128
-CONTROL_TRIM_COUNT = 16_000  # The share of a volume on a server of 8 MiB is about 18,000.
 MAX_TRIM_COUNT = 200_000
 RECOVERY_TIMEOUT = 45
 MARKED_BLOCK = b"MARK" * (BLOCK_SIZE // 4)
@@ -43,15 +42,19 @@ def damage_marked_block(store_path):
         os.pwrite(store.fileno(), b"flip", offset + 64)
 
 
-@pytest.fixture(params=[False, True], ids=["control", "trigger"])
+# The share of a volume is about 18,000 trims on a server of 8 MiB, and 100,000 on one of 80 MiB.
+@pytest.fixture(params=[("8M", 16_000), ("80M", 80_000), ("8M", MAX_TRIM_COUNT)],
+                ids=["control", "large_control", "trigger"])
 def trimmed_volume(request, start_cluster):
-    cluster = start_cluster(capacity="8M")
+    capacity, trim_count = request.param
+    cluster = start_cluster(capacity=capacity)
     cluster.run_command("volume", "create", "v", "--size", "100G")
     client = cluster.connect_client("v")
     client.write_data(MARKED_BLOCK, 0)
     cluster.run_command("snapshot", "create", "v@s")
-    is_accepted = trim_blocks(client, MAX_TRIM_COUNT if request.param else CONTROL_TRIM_COUNT)
-    require_condition(is_accepted != request.param, f"trims ended with is_accepted={is_accepted}")
+    is_accepted = trim_blocks(client, trim_count)
+    require_condition(is_accepted == (trim_count != MAX_TRIM_COUNT),
+                      f"trims ended with is_accepted={is_accepted}")
     require_condition(cluster.wait_for_health(), "not healthy after the trims")
     return cluster, client
 

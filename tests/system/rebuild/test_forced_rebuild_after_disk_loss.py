@@ -1,7 +1,8 @@
 """After a forced rebuild, a blank disk outside the adopted chain counts as a missing server.
 
 The latest chain is a survivor, which the rebuild misses, and a temporary member, which has lost its
-disk. The volume must not continue from the former members.
+disk. The volume must not continue from the former members. A survivor that has restarted may run on
+an old copy of its disk, and the stamps are lost, so only that case needs --accept-loss.
 """
 import shutil
 
@@ -13,8 +14,9 @@ from metadata_support import rebuild_metadata_store, replace_metadata_store, req
 from volume_support import get_data_loss, read_first_character
 
 
-@pytest.mark.parametrize("is_disk_lost", [True, False], ids=["lost_disk", "control"])
-def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost):
+@pytest.mark.parametrize("is_disk_lost, is_restarted", [(True, True), (True, False), (False, True)],
+                         ids=["lost_disk", "lost_disk_and_running_survivor", "control"])
+def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost, is_restarted):
     cluster = start_cluster(server_count=5, settings=["recovery.rebalance=false"])
     cluster.run_command("volume", "create", "v", "--size", "1M")
     client = cluster.connect_client("v")
@@ -26,7 +28,8 @@ def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost):
     client.close_connection()
     (temporary_member,) = set(cluster.get_chain("v")) - {survivor}
 
-    cluster.kill(survivor, temporary_member, *CONFIG_NODES, *GATEWAYS)
+    (cluster.kill if is_restarted else cluster.pause)(survivor)
+    cluster.kill(temporary_member, *CONFIG_NODES, *GATEWAYS)
     if is_disk_lost:
         shutil.rmtree(cluster.get_store_path(temporary_member).parent)
     cluster.resume(*former_members)
@@ -36,10 +39,11 @@ def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost):
     print(rebuild_metadata_store(cluster, "--force"))
     early_character = read_first_character(cluster, "v")
 
-    cluster.start(survivor)
+    (cluster.start if is_restarted else cluster.resume)(survivor)
     require_server_count(cluster, 5)
     wait_until(lambda: cluster.try_command("config", "rebuild"), 5)
-    if is_disk_lost:  # Without stamps, a lone witness that has restarted needs a confirmation.
+    needs_confirmation = is_disk_lost and is_restarted
+    if needs_confirmation:
         advice = ["volume", "confirm", "v", survivor, "--accept-loss"]
         wait_until(lambda: " ".join(advice) in cluster.run_process("status").stdout and
                    cluster.try_command(*advice), HEAL_TIMEOUT)
@@ -47,4 +51,4 @@ def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost):
     final_character = read_first_character(cluster, "v")
     assert early_character in ("B", None) and final_character == "B", (
         f"{early_character=} {final_character=} data_loss={get_data_loss(cluster, 'v')!r}")
-    assert is_disk_lost or not get_data_loss(cluster, "v")
+    assert bool(get_data_loss(cluster, "v")) == needs_confirmation

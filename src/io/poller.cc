@@ -1,9 +1,8 @@
 #include "io/poller.h"
 
-#include <sys/epoll.h>
-
-#include <array>
+#include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -29,18 +28,30 @@ void Poller::remove(int descriptor) {
   callbacks_[descriptor] = nullptr;
 }
 
+void Poller::wait_for_events(std::optional<Duration> timeout) {
+  const Duration limit = std::max(timeout.value_or(0ns), 0ns);
+  const timespec time{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s).count()};
+  const int capacity = std::ssize(events_);
+  int count =
+      ::epoll_pwait2(epoll_.get(), events_.data(), capacity, timeout ? &time : nullptr, nullptr);
+  // A process that was stopped must see the input that has arrived before it runs its timeouts.
+  if (count < 0 && errno == EINTR) {
+    count = ::epoll_wait(epoll_.get(), events_.data(), capacity, 0);
+  }
+  CATENA_CHECK(count >= 0, "{}", make_system_error("epoll_pwait2").error().message);
+  event_count_ = count;
+}
+
 void Poller::dispatch_events() {
-  constexpr int kBatchSize = 256;
-  std::array<epoll_event, kBatchSize> events;
-  int count = kBatchSize;
-  while (count == kBatchSize) {
-    count = ::epoll_wait(epoll_.get(), events.data(), kBatchSize, 0);
-    CATENA_CHECK(count >= 0, "{}", make_system_error("epoll_wait").error().message);
-    for (const epoll_event& event : std::span(events).first(count)) {
+  while (const std::size_t count = std::exchange(event_count_, 0)) {
+    for (const epoll_event& event : std::span(events_).first(count)) {
       // The copy keeps a callback alive that removes its own descriptor.
       if (const std::shared_ptr<EventCallback> callback = callbacks_[event.data.fd]) {
         (*callback)(event.events);
       }
+    }
+    if (count == events_.size()) {
+      wait_for_events(0ns);
     }
   }
 }

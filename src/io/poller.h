@@ -1,10 +1,15 @@
 #pragma once
 
+#include <sys/epoll.h>
+
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "base/clock.h"
 #include "io/file_descriptor.h"
 
 namespace catena {
@@ -23,10 +28,13 @@ class Poller {
   void add(int descriptor, std::uint32_t events, EventCallback callback);
   void set_events(int descriptor, std::uint32_t events);
   void remove(int descriptor);
-  // Runs the callbacks of the ready descriptors.
+  // Waits until a descriptor is ready, for at most `timeout` if there is one.
+  void wait_for_events(std::optional<Duration> timeout);
+  // Runs the callbacks of the descriptors that wait_for_events found, and of all that did not fit
+  // into its batch.
   void dispatch_events();
 
-  // Becomes readable when `dispatch_events` has work.
+  // Becomes readable when `wait_for_events` would not wait.
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
 
  private:
@@ -34,6 +42,8 @@ class Poller {
 
   FileDescriptor epoll_;
   std::vector<std::shared_ptr<EventCallback>> callbacks_;  // Indexed by descriptor.
+  std::size_t event_count_ = 0;
+  std::array<epoll_event, 256> events_{};
 };
 
 }  // namespace catena

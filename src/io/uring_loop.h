@@ -20,6 +20,7 @@ namespace catena {
 
 // The production EventLoop, on io_uring. One iteration handles completions, socket input, timers,
 // deferred callbacks and socket output in this order, then submits and waits in one system call.
+// Without a pending operation it waits in epoll directly (journal/design/socket-io.md).
 //
 // A loop may be created on one thread and then used on another, but it belongs to the first thread
 // that runs it. Only `post` and `stop` are thread-safe. It must outlive everything that uses it.
@@ -63,9 +64,16 @@ class UringLoop final : public EventLoop {
  private:
   UringLoop(std::unique_ptr<Ring> ring, Duration max_poll_duration);
 
+  [[nodiscard]] std::size_t get_operation_count() const {
+    return completions_.size() - free_completion_indexes_.size();
+  }
+  [[nodiscard]] bool has_deferred_callbacks() const {
+    return !deferred_input_.empty() || !deferred_.empty() || !deferred_output_.empty();
+  }
   void watch_poller();
-  void dispatch_events();
-  void wait_for_events();
+  void dispatch_completions();
+  // Waits for events and runs their callbacks.
+  void process_events();
   void poll_until(TimePoint deadline);
   void enter_ring(std::optional<Duration> timeout);
   void run_deferred_callbacks();
@@ -74,7 +82,7 @@ class UringLoop final : public EventLoop {
   void destroy_callbacks();
 
   std::unique_ptr<Ring> ring_;
-  Poller poller_;
+  bool is_poller_watched_ = false;  // The ring has a poll request for poller_.
   std::vector<Completion> completions_;  // Indexed by the id of the request.
   std::vector<std::size_t> free_completion_indexes_;
   TimerQueue timers_;
@@ -82,11 +90,12 @@ class UringLoop final : public EventLoop {
   std::vector<Callback> deferred_;
   std::vector<Callback> deferred_output_;
   std::vector<Callback> running_;
-  std::mt19937_64 random_;
   PollPolicy poll_policy_;
+  std::atomic<bool> is_stop_requested_ = false;
+  Poller poller_;
+  std::mt19937_64 random_;
 
   FileDescriptor wake_event_;
-  std::atomic<bool> is_stop_requested_ = false;
   std::mutex posted_mutex_;
   std::vector<Callback> posted_;  // Guarded by posted_mutex_.
 };

@@ -7,6 +7,7 @@ namespace catena {
 namespace {
 
 constexpr std::size_t kChunkSize = 2048 - 16;  // With the allocation's header, a power of two.
+constexpr std::size_t kMinCompactedSegmentCount = 64;
 
 }  // namespace
 
@@ -57,8 +58,8 @@ Buffer ByteQueue::take(std::size_t length) {
     return {};
   }
   CATENA_CHECK(length <= size_, "length={} size={}", length, size_);
-  if (segments_.front().size() >= length) {
-    Buffer prefix = segments_.front().slice(0, length);
+  if (get_first_segment().size() >= length) {
+    Buffer prefix = get_first_segment().slice(0, length);
     discard(length);
     return prefix;
   }
@@ -70,8 +71,8 @@ Buffer ByteQueue::take(std::size_t length) {
 void ByteQueue::take_into(std::span<std::byte> destination) {
   CATENA_CHECK(destination.size() <= size_, "length={} size={}", destination.size(), size_);
   while (!destination.empty()) {
-    const std::size_t length = std::min(destination.size(), segments_.front().size());
-    std::memcpy(destination.data(), segments_.front().data(), length);
+    const std::size_t length = std::min(destination.size(), get_first_segment().size());
+    std::memcpy(destination.data(), get_first_segment().data(), length);
     destination = destination.subspan(length);
     discard(length);
   }
@@ -80,18 +81,28 @@ void ByteQueue::take_into(std::span<std::byte> destination) {
 void ByteQueue::discard(std::size_t length) {
   CATENA_CHECK(length <= size_, "length={} size={}", length, size_);
   size_ -= length;
-  while (length > 0 && segments_.front().size() <= length) {
-    length -= segments_.front().size();
-    segments_.pop_front();
+  while (length > 0 && get_first_segment().size() <= length) {
+    length -= get_first_segment().size();
+    remove_first_segment();
   }
   if (length > 0) {
-    segments_.front().take_prefix(length);
+    get_first_segment().take_prefix(length);
+  }
+}
+
+void ByteQueue::remove_first_segment() {
+  segments_[first_index_++] = {};
+  if (first_index_ == segments_.size()) {
+    segments_.clear();
+    first_index_ = 0;
+  } else if (first_index_ >= kMinCompactedSegmentCount && 2 * first_index_ >= segments_.size()) {
+    segments_.erase(segments_.begin(), segments_.begin() + std::exchange(first_index_, 0));
   }
 }
 
 std::span<iovec> ByteQueue::describe_segments(std::span<iovec> vectors) const {
-  vectors = vectors.first(std::min(vectors.size(), segments_.size()));
-  auto segment = segments_.begin();
+  vectors = vectors.first(std::min(vectors.size(), segments_.size() - first_index_));
+  const Buffer* segment = segments_.data() + first_index_;
   for (iovec& vector : vectors) {
     vector = {.iov_base = segment->data(), .iov_len = segment->size()};
     ++segment;

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <sys/uio.h>
 
 #include <cstddef>
-#include <deque>
 #include <span>
 
 #include "base/buffer.h"
@@ -33,8 +33,12 @@ class ByteQueue {
   void unshare();
 
  private:
-  std::deque<Buffer> segments_;
+  Buffer& get_first_segment() { return segments_[first_index_]; }
+  void remove_first_segment();
+
   std::size_t size_ = 0;
+  std::size_t first_index_ = 0;  // The segments before it have been removed.
+  absl::InlinedVector<Buffer, 2> segments_;  // A lone message has a header and a payload.
   Buffer chunk_;  // The destination of small copies.
   std::size_t chunk_used_ = 0;
 };

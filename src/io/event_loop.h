@@ -42,7 +42,9 @@ class Timer {
   ~Timer() { cancel(); }
 
   // Replaces any earlier start. `callback` may restart or destroy this timer.
-  void start(Duration delay, Callback callback) {
+  // A template, so that a small `callback` needs no allocation.
+  template <typename Function>
+  void start(Duration delay, Function callback) {
     cancel();
     id_ = loop_.start_timer(delay, [this, callback = std::move(callback)]() mutable {
       id_ = 0;

@@ -56,8 +56,7 @@ SSL_CTX* get_tls_context() {
 PeerConnection::PeerConnection(UringLoop& loop, FileDescriptor socket,
                                PeerConnectionHandler& handler)
     : handler_(handler),
-      stream_(
-          std::make_unique<Stream>(loop, std::move(socket), static_cast<StreamHandler&>(*this))),
+      stream_(std::in_place, loop, std::move(socket), static_cast<StreamHandler&>(*this)),
       timer_(loop) {
   set_dead_peer_timeout(stream_->get_socket(), kDeadPeerTimeout);
 }

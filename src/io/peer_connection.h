@@ -40,7 +40,7 @@ class PeerConnection final : public std::enable_shared_from_this<PeerConnection>
   bool take_activity() { return std::exchange(has_activity_, false); }
 
   // Writes to it must be whole frames. Requires an open, authenticated connection.
-  [[nodiscard]] Stream& get_stream() const { return *stream_; }
+  [[nodiscard]] Stream& get_stream() { return *stream_; }
   [[nodiscard]] bool is_authenticated() const { return !handshake_; }
   // On the server, these are kNone and meaningless until the peer is authenticated.
   [[nodiscard]] NodeId get_peer() const { return peer_; }
@@ -57,14 +57,14 @@ class PeerConnection final : public std::enable_shared_from_this<PeerConnection>
   Status start_tls(bool is_client);
 
   PeerConnectionHandler& handler_;
-  Secret tls_key_{};
-  std::unique_ptr<Stream> stream_;  // Null once closed.
   std::unique_ptr<Handshake> handshake_;
-  Timer timer_;
   FrameReader frame_reader_;
   NodeId peer_ = NodeId::kNone;
   Lane lane_ = Lane::kControl;
   bool has_activity_ = true;
+  std::optional<Stream> stream_;  // Empty once closed.
+  Timer timer_;
+  Secret tls_key_{};
 };
 
 }  // namespace catena

@@ -13,19 +13,21 @@ Poller::Poller() : epoll_(::epoll_create1(EPOLL_CLOEXEC)) {
   CATENA_CHECK(epoll_.is_valid(), "{}", make_system_error("epoll_create1").error().message);
 }
 
-void Poller::add(int descriptor, std::uint32_t events, EventCallback callback) {
-  control(EPOLL_CTL_ADD, descriptor, events);
-  callbacks_.resize(std::max<std::size_t>(callbacks_.size(), descriptor + 1));
-  callbacks_[descriptor] = std::make_shared<EventCallback>(std::move(callback));
+void Poller::add(int descriptor, std::uint32_t events, EventCallback& callback) {
+  control(EPOLL_CTL_ADD, descriptor, events, callback);
 }
 
-void Poller::set_events(int descriptor, std::uint32_t events) {
-  control(EPOLL_CTL_MOD, descriptor, events);
+void Poller::set_events(int descriptor, std::uint32_t events, EventCallback& callback) {
+  control(EPOLL_CTL_MOD, descriptor, events, callback);
 }
 
-void Poller::remove(int descriptor) {
-  control(EPOLL_CTL_DEL, descriptor, 0);
-  callbacks_[descriptor] = nullptr;
+void Poller::remove(int descriptor, EventCallback& callback) {
+  control(EPOLL_CTL_DEL, descriptor, 0, callback);
+  for (epoll_event& event : std::span(events_).first(event_count_)) {
+    if (event.data.ptr == &callback) {
+      event.data.ptr = nullptr;
+    }
+  }
 }
 
 void Poller::wait_for_events(std::optional<Duration> timeout) {
@@ -43,21 +45,20 @@ void Poller::wait_for_events(std::optional<Duration> timeout) {
 }
 
 void Poller::dispatch_events() {
-  while (const std::size_t count = std::exchange(event_count_, 0)) {
-    for (const epoll_event& event : std::span(events_).first(count)) {
-      // The copy keeps a callback alive that removes its own descriptor.
-      if (const std::shared_ptr<EventCallback> callback = callbacks_[event.data.fd]) {
+  while (event_count_ != 0) {
+    for (const epoll_event& event : std::span(events_).first(event_count_)) {
+      if (auto* callback = static_cast<EventCallback*>(event.data.ptr)) {
         (*callback)(event.events);
       }
     }
-    if (count == events_.size()) {
+    if (std::exchange(event_count_, 0) == events_.size()) {
       wait_for_events(0ns);
     }
   }
 }
 
-void Poller::control(int operation, int descriptor, std::uint32_t events) {
-  epoll_event event{.events = events | EPOLLET, .data = {.fd = descriptor}};
+void Poller::control(int operation, int descriptor, std::uint32_t events, EventCallback& callback) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = &callback}};
   CATENA_CHECK(::epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0,
                "operation={} descriptor={}: {}", operation, descriptor,
                make_system_error("epoll_ctl").error().message);

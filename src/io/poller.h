@@ -5,9 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/clock.h"
 #include "io/file_descriptor.h"
@@ -24,10 +22,11 @@ class Poller {
 
   Poller();
 
-  // A descriptor has at most one callback, and must be removed before it is closed.
-  void add(int descriptor, std::uint32_t events, EventCallback callback);
-  void set_events(int descriptor, std::uint32_t events);
-  void remove(int descriptor);
+  // A descriptor has at most one callback, which the caller owns. It must be removed before it is
+  // closed or `callback` is destroyed.
+  void add(int descriptor, std::uint32_t events, EventCallback& callback);
+  void set_events(int descriptor, std::uint32_t events, EventCallback& callback);
+  void remove(int descriptor, EventCallback& callback);
   // Waits until a descriptor is ready, for at most `timeout` if there is one.
   void wait_for_events(std::optional<Duration> timeout);
   // Runs the callbacks of the descriptors that wait_for_events found, and of all that did not fit
@@ -38,11 +37,10 @@ class Poller {
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
 
  private:
-  void control(int operation, int descriptor, std::uint32_t events);
+  void control(int operation, int descriptor, std::uint32_t events, EventCallback& callback);
 
   FileDescriptor epoll_;
-  std::vector<std::shared_ptr<EventCallback>> callbacks_;  // Indexed by descriptor.
-  std::size_t event_count_ = 0;
+  std::size_t event_count_ = 0;  // Until dispatch_events returns.
   std::array<epoll_event, 256> events_{};
 };
 

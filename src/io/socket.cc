@@ -241,16 +241,17 @@ Listener::Listener(UringLoop& loop, FileDescriptor socket, const SocketAddress& 
       socket_(std::move(socket)),
       address_(address),
       callback_(std::move(callback)),
-      retry_timer_(loop) {
-  loop.get_poller().add(socket_.get(), EPOLLIN, [this](std::uint32_t) {
-    if (!retry_timer_.is_running()) {
-      accept_connections();
-    }
-  });
+      retry_timer_(loop),
+      poll_callback_([this](std::uint32_t) {
+        if (!retry_timer_.is_running()) {
+          accept_connections();
+        }
+      }) {
+  loop.get_poller().add(socket_.get(), EPOLLIN, poll_callback_);
 }
 
 Listener::~Listener() {
-  loop_.get_poller().remove(socket_.get());
+  loop_.get_poller().remove(socket_.get(), poll_callback_);
   if (address_.is_unix()) {
     ::unlink(address_.to_string().c_str());
   }

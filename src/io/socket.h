@@ -95,6 +95,7 @@ class Listener {
   SocketAddress address_;
   AcceptCallback callback_;
   Timer retry_timer_;
+  Poller::EventCallback poll_callback_;
 };
 
 }  // namespace catena

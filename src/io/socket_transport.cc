@@ -1,5 +1,6 @@
 #include "io/socket_transport.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 #include <spdlog/spdlog.h>
 
@@ -77,10 +78,10 @@ struct Link {
   ConnectionPointer outgoing;
   ConnectionPointer incoming;        // Always authenticated.
   PeerConnection* sender = nullptr;  // One of the two, authenticated.
+  TimePoint next_probe_time;
   ByteQueue unsent;                  // Frames that wait for a sender.
   Backoff backoff = kReconnectBackoff;
   TimePoint next_dial_time;
-  TimePoint next_probe_time;
   std::optional<ErrorCode> logged_failure;  // Since the last authenticated connection.
   Timer timer;                              // Runs until the next dial.
 };
@@ -208,17 +209,17 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
   }
 
   [[nodiscard]] std::size_t get_queued_bytes(NodeId peer, Lane lane) const override {
-    const auto entry = peers_.find(peer);
-    const Link* link =
-        entry == peers_.end() ? nullptr : entry->second.links[std::to_underlying(lane)].get();
-    return link != nullptr ? link->get_queued_bytes() : 0;
+    const auto entry = links_.find({peer, lane});
+    return entry != links_.end() ? entry->second->get_queued_bytes() : 0;
   }
 
  private:
   Link& get_link(NodeId peer, Lane lane) {
-    std::unique_ptr<Link>& link = peers_[peer].links[std::to_underlying(lane)];
-    if (!link) {
-      link = std::make_unique<Link>(loop_, peer, lane);
+    Link*& link = links_[{peer, lane}];
+    if (link == nullptr) {
+      auto& owner = peers_[peer].links[std::to_underlying(lane)];
+      owner = std::make_unique<Link>(loop_, peer, lane);
+      link = owner.get();
     }
     return *link;
   }
@@ -412,6 +413,7 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
   std::optional<SocketAddress> source_address_;
   std::unique_ptr<Listener> listener_;
   absl::node_hash_map<NodeId, Peer> peers_;
+  absl::flat_hash_map<std::pair<NodeId, Lane>, Link*> links_;  // Those of peers_, for each message.
   std::deque<ConnectionPointer> handshakes_;  // Incoming and unauthenticated, oldest first.
   std::vector<Link*> overflowed_links_;
   TokenBucket log_budget_;

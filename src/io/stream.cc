@@ -38,9 +38,8 @@ Stream::Stream(UringLoop& loop, FileDescriptor socket, StreamHandler& handler)
     : Stream(loop, DetachedStream{.socket = std::move(socket)}, handler) {}
 
 Stream::Stream(UringLoop& loop, DetachedStream connection, StreamHandler& handler)
-    : loop_(loop), connection_(std::move(connection)), handler_(handler) {
-  loop.get_poller().add(connection_.socket.get(), kInputEvents,
-                        [this](std::uint32_t events) { handle_poll_events(events); });
+    : loop_(loop), handler_(handler), connection_(std::move(connection)) {
+  loop.get_poller().add(connection_.socket.get(), kInputEvents, poll_callback_);
   if (!connection_.input.empty()) {
     has_unreported_input_ = true;
     schedule_receive();
@@ -170,7 +169,7 @@ void Stream::handle_poll_events(std::uint32_t events) {
 void Stream::set_send_blocked(bool is_blocked) {
   if (std::exchange(is_send_blocked_, is_blocked) != is_blocked) {
     loop_.get_poller().set_events(connection_.socket.get(),
-                                  is_blocked ? kInputEvents | EPOLLOUT : kInputEvents);
+                                  is_blocked ? kInputEvents | EPOLLOUT : kInputEvents, poll_callback_);
   }
 }
 
@@ -381,7 +380,7 @@ Status Stream::send_output() {
 void Stream::stop_events() {
   linger_timer_.cancel();
   if (std::exchange(*is_open_, false)) {
-    loop_.get_poller().remove(connection_.socket.get());
+    loop_.get_poller().remove(connection_.socket.get(), poll_callback_);
   }
 }
 

@@ -37,10 +37,10 @@ class StreamHandler {
 // A connection that belongs to no loop and may be passed to another thread.
 struct DetachedStream {
   FileDescriptor socket;
+  std::unique_ptr<TlsSession> tls;
   ByteQueue input;
   ByteQueue output;            // As it goes to the socket.
   ByteQueue plaintext_output;  // Not yet encrypted.
-  std::unique_ptr<TlsSession> tls;
 };
 
 // A buffered byte stream over a non-blocking TCP or Unix socket. Destroying it closes the socket
@@ -129,18 +129,14 @@ class Stream {
   void stop_events();
   void close(const Error& reason);
 
+  // The members that each message needs come first, so that they share cache lines.
+  Poller::EventCallback poll_callback_ = [this](std::uint32_t events) {
+    handle_poll_events(events);
+  };
   UringLoop& loop_;
-  DetachedStream connection_;
   StreamHandler& handler_;
   // False once the stream is closed, detached or destroyed. Shared with scheduled callbacks.
   std::shared_ptr<bool> is_open_ = std::make_shared<bool>(true);
-
-  std::size_t receive_size_ = kReceiveSize;
-  std::uint64_t received_bytes_ = 0;
-  std::size_t awaited_length_ = 0;  // The length of the last read, if it returned nullopt.
-  Buffer large_buffer_;             // Receives a large awaited range in place.
-  std::optional<Error> input_end_;  // Why no more input will arrive.
-  std::optional<Error> hangup_;     // Only if reports_hangup_.
   bool reports_hangup_ = false;
   bool drops_output_ = false;  // After a hangup.
   bool is_readable_ = false;
@@ -153,6 +149,14 @@ class Stream {
   bool is_send_blocked_ = false;  // The socket's send buffer is full.
   bool is_output_held_ = false;
   bool is_closing_ = false;
+  std::size_t receive_size_ = kReceiveSize;
+  std::uint64_t received_bytes_ = 0;
+  std::size_t awaited_length_ = 0;  // The length of the last read, if it returned nullopt.
+  Buffer large_buffer_;             // Receives a large awaited range in place.
+  std::optional<Error> input_end_;  // Why no more input will arrive.
+  DetachedStream connection_;
+
+  std::optional<Error> hangup_;     // Only if reports_hangup_.
   Timer linger_timer_{loop_};  // Runs from the end of the output until the peer closes.
 };
 

@@ -68,7 +68,8 @@ UringLoop::UringLoop(std::unique_ptr<Ring> ring, Duration max_poll_duration)
       poll_policy_(max_poll_duration),
       random_((std::uint64_t{std::random_device()()} << 32U) | std::random_device()()),
       wake_event_(create_event()) {
-  poller_.add(wake_event_.get(), EPOLLIN, [this](std::uint32_t) { run_posted_callbacks(); });
+  poller_.add(wake_event_.get(), EPOLLIN,
+              event_callbacks_.emplace_back([this](std::uint32_t) { run_posted_callbacks(); }));
 }
 
 UringLoop::~UringLoop() {
@@ -138,11 +139,12 @@ void UringLoop::handle_signal(int signal_number, Callback callback) {
   const int event = events[signal_number].get();
   signal_events[signal_number] = event;
   std::signal(signal_number, forward_signal);  // NOLINT(cert-err33-c)
-  poller_.add(event, EPOLLIN, [event, callback = std::move(callback)](std::uint32_t) mutable {
+  event_callbacks_.emplace_back([event, callback = std::move(callback)](std::uint32_t) mutable {
     if (reset_event(event)) {
       callback();
     }
   });
+  poller_.add(event, EPOLLIN, event_callbacks_.back());
 }
 
 TimePoint UringLoop::get_time() const { return BootClock::now(); }

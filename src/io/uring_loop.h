@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <random>
@@ -96,6 +97,7 @@ class UringLoop final : public EventLoop {
   std::mt19937_64 random_;
 
   FileDescriptor wake_event_;
+  std::list<Poller::EventCallback> event_callbacks_;  // Of wake_event_ and the signals.
   std::mutex posted_mutex_;
   std::vector<Callback> posted_;  // Guarded by posted_mutex_.
 };

@@ -47,14 +47,15 @@ ReplicaIndex::ReplicaIndex(MapUpdater& maps, ReleaseQueue& releases, std::uint64
 }
 
 StoredReplica* ReplicaIndex::find(VolumeId volume) const {
-  const auto replica = replicas_.find(volume);
-  return replica == replicas_.end() ? nullptr : replica->second.get();
+  const auto replica = replicas_by_hash_.find(volume);
+  return replica == replicas_by_hash_.end() ? nullptr : replica->second;
 }
 
 void ReplicaIndex::set_metadata(VolumeId volume, std::string_view metadata) {
   std::unique_ptr<StoredReplica>& replica = replicas_[volume];
   if (!replica) {
     replica = std::make_unique<StoredReplica>();
+    replicas_by_hash_.emplace(volume, replica.get());
     replica->layers = std::make_shared<LayerStack>(maps_, index_memory_, volume);
     update_slot_count(*replica);
   }
@@ -67,6 +68,7 @@ void ReplicaIndex::remove(VolumeId volume) {
   state_size_ -= replica.metadata.size() + replica.commit_state.size() + replica.table.size();
   slot_count_ -= replica.slot_count;
   replica.layers->remove_all_maps();
+  replicas_by_hash_.erase(volume);
   replicas_.erase(volume);
 }
 

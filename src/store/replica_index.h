@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <list>
@@ -66,6 +67,7 @@ class ReplicaIndex {
   ReleaseQueue& releases_;
   std::shared_ptr<IndexMemory> index_memory_;
   Replicas replicas_;
+  absl::flat_hash_map<VolumeId, StoredReplica*> replicas_by_hash_;  // The same, for the data path.
   std::uint64_t slot_count_ = 0;
   std::uint64_t uncommitted_blocks_ = 0;
   std::uint64_t record_bytes_ = 0;

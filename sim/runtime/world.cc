@@ -53,6 +53,12 @@ TimerId SimulatedLoop::start_timer(Duration delay, Callback callback) {
   return add_event(get_world_time() + world_delay, true, std::move(callback));
 }
 
+// As in a process that nothing else wakes.
+TimerId SimulatedLoop::start_deferrable_timer(Duration /*min_delay*/, Duration max_delay,
+                                              Callback callback) {
+  return start_timer(max_delay, std::move(callback));
+}
+
 void SimulatedLoop::post(Duration world_time, Callback callback) {
   add_event(world_time, false, std::move(callback));
 }

@@ -37,6 +37,8 @@ class SimulatedLoop final : public EventLoop {
   [[nodiscard]] TimePoint get_time() const override;
   std::uint64_t get_random() override;
   TimerId start_timer(Duration delay, Callback callback) override;
+  TimerId start_deferrable_timer(Duration min_delay, Duration max_delay,
+                                 Callback callback) override;
   void cancel_timer(TimerId timer) override;
   void defer(Callback callback) override;
 

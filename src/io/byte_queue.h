@@ -37,9 +37,9 @@ class ByteQueue {
   void remove_first_segment();
 
   std::size_t size_ = 0;
-  std::size_t first_index_ = 0;  // The segments before it have been removed.
+  std::size_t first_index_ = 0;              // The segments before it have been removed.
   absl::InlinedVector<Buffer, 2> segments_;  // A lone message has a header and a payload.
-  Buffer chunk_;  // The destination of small copies.
+  Buffer chunk_;                             // The destination of small copies.
   std::size_t chunk_used_ = 0;
 };
 

@@ -26,6 +26,11 @@ class EventLoop {
   virtual std::uint64_t get_random() = 0;
 
   virtual TimerId start_timer(Duration delay, Callback callback) = 0;
+  // Runs `callback` when the thread first wakes after `min_delay`, and wakes it only at
+  // `max_delay`. Each wait scans the timers whose `min_delay` ends before it does, so a thread
+  // should have few.
+  virtual TimerId start_deferrable_timer(Duration min_delay, Duration max_delay,
+                                         Callback callback) = 0;
   // Does nothing if the timer has already run.
   virtual void cancel_timer(TimerId timer) = 0;
   // Runs `callback` after the events that are ready now, and before queued messages and disk
@@ -42,14 +47,16 @@ class Timer {
   ~Timer() { cancel(); }
 
   // Replaces any earlier start. `callback` may restart or destroy this timer.
-  // A template, so that a small `callback` needs no allocation.
   template <typename Function>
   void start(Duration delay, Function callback) {
     cancel();
-    id_ = loop_.start_timer(delay, [this, callback = std::move(callback)]() mutable {
-      id_ = 0;
-      callback();
-    });
+    id_ = loop_.start_timer(delay, wrap_callback(std::move(callback)));
+  }
+  // Like start; see EventLoop::start_deferrable_timer.
+  template <typename Function>
+  void start_deferrable(Duration min_delay, Duration max_delay, Function callback) {
+    cancel();
+    id_ = loop_.start_deferrable_timer(min_delay, max_delay, wrap_callback(std::move(callback)));
   }
 
   void cancel() {
@@ -61,6 +68,15 @@ class Timer {
   [[nodiscard]] bool is_running() const { return id_ != 0; }
 
  private:
+  // A small Function needs no allocation, unlike a Callback inside a Callback.
+  template <typename Function>
+  Callback wrap_callback(Function callback) {
+    return [this, callback = std::move(callback)]() mutable {
+      id_ = 0;
+      callback();
+    };
+  }
+
   EventLoop& loop_;
   TimerId id_ = 0;
 };

@@ -79,7 +79,7 @@ struct Link {
   ConnectionPointer incoming;        // Always authenticated.
   PeerConnection* sender = nullptr;  // One of the two, authenticated.
   TimePoint next_probe_time;
-  ByteQueue unsent;                  // Frames that wait for a sender.
+  ByteQueue unsent;  // Frames that wait for a sender.
   Backoff backoff = kReconnectBackoff;
   TimePoint next_dial_time;
   std::optional<ErrorCode> logged_failure;  // Since the last authenticated connection.

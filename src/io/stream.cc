@@ -169,7 +169,8 @@ void Stream::handle_poll_events(std::uint32_t events) {
 void Stream::set_send_blocked(bool is_blocked) {
   if (std::exchange(is_send_blocked_, is_blocked) != is_blocked) {
     loop_.get_poller().set_events(connection_.socket.get(),
-                                  is_blocked ? kInputEvents | EPOLLOUT : kInputEvents, poll_callback_);
+                                  is_blocked ? kInputEvents | EPOLLOUT : kInputEvents,
+                                  poll_callback_);
   }
 }
 

@@ -156,8 +156,8 @@ class Stream {
   std::optional<Error> input_end_;  // Why no more input will arrive.
   DetachedStream connection_;
 
-  std::optional<Error> hangup_;     // Only if reports_hangup_.
-  Timer linger_timer_{loop_};  // Runs from the end of the output until the peer closes.
+  std::optional<Error> hangup_;  // Only if reports_hangup_.
+  Timer linger_timer_{loop_};    // Runs from the end of the output until the peer closes.
 };
 
 }  // namespace catena

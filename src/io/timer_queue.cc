@@ -1,5 +1,7 @@
 #include "io/timer_queue.h"
 
+#include <algorithm>
+
 namespace catena {
 namespace {
 
@@ -9,7 +11,7 @@ std::uint32_t get_slot_index(TimerId timer) { return static_cast<std::uint32_t>(
 
 }  // namespace
 
-TimerId TimerQueue::add(TimePoint deadline, Callback callback) {
+TimerId TimerQueue::add(TimePoint due_time, TimePoint deadline, Callback callback) {
   if (free_indexes_.empty()) {
     free_indexes_.push_back(static_cast<std::uint32_t>(slots_.size()));
     // Indexes start at 1 in the id, so that an id is never 0 when the use count wraps around.
@@ -17,9 +19,9 @@ TimerId TimerQueue::add(TimePoint deadline, Callback callback) {
   }
   Slot& slot = slots_[free_indexes_.back()];
   free_indexes_.pop_back();
-  slot.deadline = deadline;
+  slot.due_time = due_time;
   slot.callback = std::move(callback);
-  order_.emplace(deadline, slot.id);
+  deadlines_.emplace(std::pair(due_time, slot.id), deadline);
   return slot.id;
 }
 
@@ -30,25 +32,32 @@ void TimerQueue::remove(TimerId timer) {
 }
 
 void TimerQueue::run_expired(TimePoint now) {
-  while (!order_.empty() && order_.begin()->first < now) {
-    take_callback(order_.begin()->second)();
+  while (!deadlines_.empty() && deadlines_.begin()->first.first < now) {
+    take_callback(deadlines_.begin()->first.second)();
   }
 }
 
-std::optional<TimePoint> TimerQueue::get_next_deadline() const {
-  return order_.empty() ? std::nullopt : std::optional(order_.begin()->first);
+TimePoint TimerQueue::get_next_deadline() const {
+  TimePoint next_deadline = TimePoint::max();
+  for (const auto& [key, deadline] : deadlines_) {
+    if (key.first >= next_deadline) {
+      break;
+    }
+    next_deadline = std::min(next_deadline, deadline);
+  }
+  return next_deadline;
 }
 
 void TimerQueue::clear() {
-  while (!order_.empty()) {
-    take_callback(order_.begin()->second);
+  while (!deadlines_.empty()) {
+    take_callback(deadlines_.begin()->first.second);
   }
 }
 
 Callback TimerQueue::take_callback(TimerId timer) {
   const std::uint32_t index = get_slot_index(timer);
   Slot& slot = slots_[index];
-  order_.erase({slot.deadline, timer});
+  deadlines_.erase({slot.due_time, timer});
   slot.id += kUseCountIncrement;
   free_indexes_.push_back(index);
   return std::exchange(slot.callback, nullptr);

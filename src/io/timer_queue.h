@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <cstdint>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -11,23 +10,24 @@
 
 namespace catena {
 
-// Callbacks ordered by deadline.
+// Callbacks ordered by the time from which they may run.
 class TimerQueue {
  public:
-  TimerId add(TimePoint deadline, Callback callback);
+  TimerId add(TimePoint due_time, TimePoint deadline, Callback callback);
   // Does nothing if `timer` has already run or been removed.
   void remove(TimerId timer);
-  // Runs the callbacks whose deadline is before `now`.
+  // Runs the callbacks whose due time is before `now`.
   void run_expired(TimePoint now);
-  [[nodiscard]] std::optional<TimePoint> get_next_deadline() const;
-  [[nodiscard]] bool empty() const { return order_.empty(); }
+  // Returns TimePoint::max() if there is no timer.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool empty() const { return deadlines_.empty(); }
   // Destroys all callbacks. Their destructors may remove timers.
   void clear();
 
  private:
   struct Slot {
     TimerId id = 0;  // The slot's use count in the high half and its index + 1 in the low half.
-    TimePoint deadline;
+    TimePoint due_time;
     Callback callback;
   };
 
@@ -35,7 +35,7 @@ class TimerQueue {
 
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_indexes_;
-  absl::btree_set<std::pair<TimePoint, TimerId>> order_;
+  absl::btree_map<std::pair<TimePoint, TimerId>, TimePoint> deadlines_;  // By due time.
 };
 
 }  // namespace catena

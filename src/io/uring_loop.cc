@@ -150,8 +150,15 @@ void UringLoop::handle_signal(int signal_number, Callback callback) {
 TimePoint UringLoop::get_time() const { return BootClock::now(); }
 
 TimerId UringLoop::start_timer(Duration delay, Callback callback) {
+  return start_deferrable_timer(delay, delay, std::move(callback));
+}
+
+TimerId UringLoop::start_deferrable_timer(Duration min_delay, Duration max_delay,
+                                          Callback callback) {
   const TimePoint now = get_time();
-  return timers_.add(now + std::clamp(delay, 0ns, TimePoint::max() - now), std::move(callback));
+  const TimePoint deadline = now + std::clamp(max_delay, 0ns, TimePoint::max() - now);
+  return timers_.add(now + std::clamp(min_delay, 0ns, deadline - now), deadline,
+                     std::move(callback));
 }
 
 void UringLoop::start_operation(const io_uring_sqe& request, Completion completion) {
@@ -175,9 +182,7 @@ void UringLoop::watch_poller() {
 
 void UringLoop::process_events() {
   const TimePoint start_time = get_time();
-  const TimePoint deadline = has_deferred_callbacks()
-                                 ? start_time
-                                 : timers_.get_next_deadline().value_or(TimePoint::max());
+  const TimePoint deadline = has_deferred_callbacks() ? start_time : timers_.get_next_deadline();
   const bool may_wait = deadline > start_time;
   const Duration poll_duration = may_wait ? poll_policy_.get_poll_duration(start_time) : 0ns;
   // A poll request that completed during a wait in epoll would end the ring's next wait at once.

@@ -49,6 +49,8 @@ class UringLoop final : public EventLoop {
   [[nodiscard]] TimePoint get_time() const override;
   std::uint64_t get_random() override { return random_(); }
   TimerId start_timer(Duration delay, Callback callback) override;
+  TimerId start_deferrable_timer(Duration min_delay, Duration max_delay,
+                                 Callback callback) override;
   void cancel_timer(TimerId timer) override { timers_.remove(timer); }
   void defer(Callback callback) override { deferred_.push_back(std::move(callback)); }
 
@@ -83,7 +85,7 @@ class UringLoop final : public EventLoop {
   void destroy_callbacks();
 
   std::unique_ptr<Ring> ring_;
-  bool is_poller_watched_ = false;  // The ring has a poll request for poller_.
+  bool is_poller_watched_ = false;       // The ring has a poll request for poller_.
   std::vector<Completion> completions_;  // Indexed by the id of the request.
   std::vector<std::size_t> free_completion_indexes_;
   TimerQueue timers_;

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
 
+#include <array>
 #include <csignal>
 #include <thread>
 
@@ -24,6 +26,48 @@ TEST(UringLoopTest, RunsTimersByDeadlineAndSkipsCancelledOnes) {
   loop->cancel_timer(first);  // Its slot now holds another timer.
   ASSERT_TRUE(run_until(*loop, [&] { return order.size() == 3; }));
   EXPECT_THAT(order, ::testing::ElementsAre(1, 2, 3));
+}
+
+TEST(UringLoopTest, RunsADeferrableTimerAtAnotherWakeUpOrAtItsDeadline) {
+  const auto loop = create_test_loop();
+  std::vector<int> order;
+  loop->start_deferrable_timer(1h, 2h, [&] { order.push_back(-1); });
+  loop->start_deferrable_timer(1ms, 1h, [&] { order.push_back(1); });
+  loop->start_deferrable_timer(2ms, 3ms, [&] {
+    order.push_back(2);
+    loop->stop();
+  });
+  loop->run();
+  EXPECT_THAT(order, ::testing::ElementsAre(1, 2));
+}
+
+TEST(TimerQueueTest, WaitsUntilTheEarliestDeadline) {
+  TimerQueue timers;
+  EXPECT_EQ(timers.get_next_deadline(), TimePoint::max());
+  timers.add(TimePoint(10ms), TimePoint(50ms), [] {});
+  const TimerId exact = timers.add(TimePoint(30ms), TimePoint(30ms), [] {});
+  timers.add(TimePoint(20ms), TimePoint(40ms), [] {});
+  EXPECT_EQ(timers.get_next_deadline(), TimePoint(30ms));
+  timers.remove(exact);
+  EXPECT_EQ(timers.get_next_deadline(), TimePoint(40ms));
+}
+
+TEST(PollerTest, SkipsTheEventOfADescriptorThatACallbackRemoved) {
+  Poller poller;
+  std::array<FileDescriptor, 2> events;
+  std::array<Poller::EventCallback, 2> callbacks;
+  int run_count = 0;
+  for (const std::size_t index : {0, 1}) {
+    events[index] = FileDescriptor(eventfd(1, EFD_CLOEXEC));
+    callbacks[index] = [&, other = 1 - index](std::uint32_t) {
+      ++run_count;
+      poller.remove(events[other].get(), callbacks[other]);
+    };
+    poller.add(events[index].get(), EPOLLIN, callbacks[index]);
+  }
+  poller.wait_for_events(std::nullopt);
+  poller.dispatch_events();
+  EXPECT_EQ(run_count, 1);
 }
 
 TEST(UringLoopTest, RunsNestedDeferredCallbacksBeforeOutput) {

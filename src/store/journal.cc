@@ -18,8 +18,9 @@ constexpr std::size_t kMaxDurableRuns = 1;
 // Inline blocks go to the data area in batches, which end at the first of these limits.
 constexpr std::size_t kInlineBatchGroups = 16;
 constexpr std::size_t kInlineBatchRuns = 16;
-// The longest time that a mutation without a sync, or the confirmation of a group, is delayed.
-constexpr Duration kLazyDelay = 200ms;
+// How long a mutation without a sync, or the confirmation of a group, is delayed.
+constexpr Duration kMinLazyDelay = 175ms;
+constexpr Duration kMaxLazyDelay = 200ms;
 
 }  // namespace
 
@@ -154,7 +155,7 @@ bool Journal::can_seal_group() const {
 
 void Journal::start_lazy_timer() {
   if (!lazy_timer_.is_running()) {
-    lazy_timer_.start(kLazyDelay, [this] {
+    lazy_timer_.start_deferrable(kMinLazyDelay, kMaxLazyDelay, [this] {
       is_group_due_ = entries_.size() != 0 || needs_confirmation();
       settle_target_ = end_.position;
       io_.request_progress();

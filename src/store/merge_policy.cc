@@ -5,7 +5,8 @@
 namespace catena {
 namespace {
 
-constexpr Duration kIdlePeriod = 500ms;
+constexpr Duration kMinIdlePeriod = 450ms;
+constexpr Duration kMaxIdlePeriod = 500ms;
 // Well below the usage at which overwritten blocks would hinder recovery or tenants.
 constexpr std::uint64_t kMaxUsedPercent = 90;
 // A restart restores every deferred entry, and must take at most 5 s in a store of 7 TB.
@@ -70,7 +71,7 @@ std::uint64_t MergePolicy::get_overlay_limit(std::uint64_t used_blocks) const {
 }
 
 void MergePolicy::start_timer() {
-  timer_.start(kIdlePeriod, [this] {
+  timer_.start_deferrable(kMinIdlePeriod, kMaxIdlePeriod, [this] {
     is_suspended_ = false;
     if (std::exchange(has_recent_put_, false)) {
       start_timer();

@@ -16,8 +16,8 @@ without progress.
 **A regression,** found by an independent tester of the fixes (a model): any unread request counted as a write, so reads that waited for a
 stalled parent held every new client. The gateway now reads ahead, and waits only for a write.
 
-**Cost.** A new client waits for the throttled requests of a writer that has disconnected. A successor on another gateway still cannot
-know of a first write that has not been read.
+**Cost.** A new client waits for the throttled requests of a writer that has disconnected. A successor on another gateway cannot
+know of a first write that has not been read, so [that write fails](unread-first-write.md).
 
 **Tests.** `test_killed_tcp_client_outdates_its_successor.py`, `test_new_client_overtakes_disconnect.py`,
 `test_exited_reader_blocks_new_clients.py`.

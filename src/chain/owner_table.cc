@@ -169,6 +169,15 @@ bool OwnerTable::is_outdated(std::uint64_t client_number, LogIndex first_access_
          (state_.min_client_number > client_number || state_.last_write_index > first_access_index);
 }
 
+bool OwnerTable::has_later_reader(std::uint64_t client_number, NodeId gateway) const {
+  const auto is_later_reader = [&](const Client& client) {
+    return client.number > client_number && client.gateway != gateway &&
+           may_be_reader(client.number);
+  };
+  return is_later_reader(state_.newest_client) ||
+         std::ranges::any_of(reader_list_, is_later_reader);
+}
+
 std::uint64_t OwnerTable::get_imported_number(NodeId gateway, std::uint32_t client,
                                               std::uint32_t generation) const {
   return strip_shard(gateway) == state_.imported_gateway && client == state_.imported_client

@@ -100,6 +100,9 @@ class OwnerTable {
     return handover_index != 0 && (state_.first_write_index <= handover_index ||
                                    state_.min_client_number <= client_number);
   }
+  // Returns whether a client of another gateway than `gateway` has opened the volume after
+  // `client_number`, and is not outdated by its order.
+  [[nodiscard]] bool has_later_reader(std::uint64_t client_number, NodeId gateway) const;
   [[nodiscard]] std::uint64_t get_imported_number(NodeId gateway, std::uint32_t client,
                                                   std::uint32_t generation) const;
   void fill_reply(proto::OwnershipReply& reply) const;

@@ -213,6 +213,8 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
       reply.set_result(execute_acquire(request));
       reply.set_acquire_index(reply.result() == OwnershipReply::OK ? state.acquire_index
                                                                    : LogIndex{0});
+      reply.set_has_later_reader(
+          table_.has_later_reader(request.client_number(), strip_shard(NodeId{request.gateway()})));
       break;
     case OwnershipRequest::RELEASE:
       reply.set_result(execute_release(request));

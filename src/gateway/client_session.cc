@@ -211,8 +211,12 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
       return;
     case OwnershipRequest::ACQUIRE:
       // The writes of a client that has left would only outdate its successor.
-      if ((is_held() || !write_window.is_empty()) && !handler_.has_active_connection(*this)) {
+      if ((is_held() || !write_window.is_empty() || reply.has_later_reader()) &&
+          !handler_.has_active_connection(*this)) {
         refuse_writes(IoStatus::kNotOwner, "the client has disconnected");
+        if (reply.has_later_reader()) {
+          return;  // Its unread writes are refused in the same way.
+        }
       }
       end_hold();
       write_window.resume(LogIndex{reply.acquire_index()});

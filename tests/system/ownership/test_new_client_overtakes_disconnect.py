@@ -38,9 +38,8 @@ def test_successor_writes(cluster, read_count, has_failed_write):
     assert (successor.read_character(), successor.try_write("N")) == (first_character, True)
 
 
-@pytest.mark.open_bug
 def test_successor_on_another_gateway_writes(cluster):
-    """Open: the chain cannot know of a first write that the first gateway has not read."""
+    """The chain cannot know of a first write that the first gateway has not read."""
     create_volume(cluster)
     cluster.run_command("volume", "update", "v", "--iops-limit", 1, "--burst-seconds", 0)
     subprocess.run([sys.executable, "-c", PROGRAM, get_socket_uri(cluster), "1500", "False"],

@@ -1,0 +1,19 @@
+# The unread first write of an exited client outdated a successor on another gateway
+
+**Found by** an independent tester (a model), on real processes, as what remained of [an earlier fault](exited-client-outdated-successor.md).
+
+**How it showed.** A throttled program sent reads, its first write and a disconnect, and exited. Its successor read through another gateway. The
+write then ran, and the successor got EPERM for good.
+
+**Cause.** A first read waits for an owner that is leaving, but the program was no owner yet, and the chain cannot know of an unread write.
+
+**Fix.** The reply to `ACQUIRE` says whether a later client of another gateway may have read. If so, and the client has disconnected, its
+writes fail. They were never answered, and a held write already failed for the same reason. On its own gateway the successor waits, as before.
+The Spin model lets no ended client acquire, so it needed no change.
+
+**Options.** Asking each gateway with an open client before a first read would make every reader wait for any gateway that is down. Refusing every
+first write of a client that has left would drop the writes of a program that sends them with its disconnect, although nothing else uses the volume.
+
+**Cost.** The table lists who has opened the volume, and not who has read, so such a write also fails beside a later client that has not read, or has left.
+
+**Test.** `test_successor_on_another_gateway_writes` in `test_new_client_overtakes_disconnect.py`.

@@ -14,7 +14,7 @@ IoFailure describe_failure(const IoResult& result, Access access) {
     case IoStatus::kReadOnly:
       return {EPERM, "the volume is read-only"};
     case IoStatus::kNotOwner:
-      return {EPERM, result.cause};
+      return {EPERM, get_cause("this client is outdated")};
     case IoStatus::kRolledBack:
       return {EIO, "the volume has lost writes since this client opened it; restart the client"};
     case IoStatus::kNoSpace:

@@ -234,6 +234,7 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
         return;
       }
       record.set_handover_index(reply.commit_index());
+      record.clear_is_outdated();
       break;
     default:
       record.set_client_number(reply.client_number());
@@ -278,6 +279,7 @@ bool ClientSession::succeed_export(const OwnershipReply& reply) {
     return false;
   }
   count_probe("gateway.export_succeeded");
+  record.clear_is_outdated();
   record.set_handover_index(reply.commit_index());
   record.set_commit_epoch(reply.epoch());
   record.set_commit_index(reply.commit_index());
@@ -296,6 +298,10 @@ void ClientSession::handle_outdated_write(const OwnershipReply& reply) {
     return;
   }
   count_probe("gateway.outdated_write_refused");
+  if (!record.is_outdated()) {
+    record.set_is_outdated(true);
+    context_.client_store.save_record(record, [] {});  // The refusal does not wait for a full disk.
+  }
   refuse_writes(IoStatus::kNotOwner, describe_outdated_client(reply));
 }
 

@@ -84,7 +84,12 @@ bool VolumeAttachment::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_s
   return volume_.has_delayed_volume(is_selected);
 }
 
-IoStatus VolumeAttachment::get_flush_status() const { return volume_.check_session(session_); }
+// QEMU completes a migration only after a flush. Its target would be a new client, and would write
+// from the memory of this one.
+IoStatus VolumeAttachment::get_flush_status() const {
+  const IoStatus status = volume_.check_session(session_);
+  return status == IoStatus::kOk && session_.record.is_outdated() ? IoStatus::kNotOwner : status;
+}
 
 void VolumeAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
   submit_request({.kind = RequestKind::kRead,

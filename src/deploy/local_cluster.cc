@@ -104,7 +104,7 @@ Status LocalCluster::stop() const {
   std::erase_if(nodes_without_etcd, [](const LocalNode& node) { return node.role == "etcd"; });
   CATENA_RETURN_IF_ERROR(stop_nodes(nodes_without_etcd, kStopGracePeriod));
   CATENA_RETURN_IF_ERROR(stop_nodes(nodes_, 0s));
-  remove_write_markers(nodes_);
+  remove_runtime_directories(nodes_);
   return {};
 }
 

@@ -17,7 +17,7 @@
 #include "io/socket.h"
 #include "settings/data_directory.h"
 #include "settings/mount_check.h"
-#include "settings/write_marker.h"
+#include "settings/runtime_directory.h"
 
 namespace catena {
 namespace {
@@ -207,10 +207,10 @@ Status wait_until_listening(std::span<const LocalNode> nodes, Duration timeout) 
   return {};
 }
 
-void remove_write_markers(std::span<const LocalNode> nodes) {
+void remove_runtime_directories(std::span<const LocalNode> nodes) {
   for (const LocalNode& node : nodes) {
     if (node.role == "gateway") {
-      WriteMarker::remove(get_client_file_path(node.get_data_directory()));
+      remove_runtime_directory(get_runtime_directory(node.config));
     }
   }
 }

@@ -50,6 +50,6 @@ Status wait_until_listening(std::span<const LocalNode> nodes, Duration timeout);
 // Sends SIGTERM and, after `grace_period`, SIGKILL. Returns when all of `nodes` have ended.
 Status stop_nodes(std::span<const LocalNode> nodes, Duration grace_period);
 // Removes what the gateways among the stopped `nodes` keep outside of their directories.
-void remove_write_markers(std::span<const LocalNode> nodes);
+void remove_runtime_directories(std::span<const LocalNode> nodes);
 
 }  // namespace catena

@@ -153,7 +153,7 @@ Status run_local_drill(DrillOptions options) {
                                 : std::unexpected(cluster.error());
   if (cluster) {
     CATENA_RETURN_IF_ERROR(stop_nodes(cluster->get_nodes(), 0s));
-    remove_write_markers(cluster->get_nodes());
+    remove_runtime_directories(cluster->get_nodes());
   }
   if (!options.keeps_directory) {
     std::filesystem::remove_all(options.directory);

@@ -19,15 +19,12 @@ constexpr Duration kRetryDelay = 1s;
 // The file is replaced when it exceeds twice its compacted size and this.
 constexpr std::size_t kMinCompactionSize = 256 * kKiB;
 
-Result<ClientLog> load_log(const std::filesystem::path& path, const WriteMarker& marker) {
-  const ClientLog::Clocks clocks{get_boot_id(), get_boot_time(),
-                                 to_seconds(std::chrono::system_clock::now().time_since_epoch()),
-                                 marker.read_time()};
+// Returns nullopt if the file does not exist.
+Result<std::optional<ClientLog>> read_log(const std::filesystem::path& path,
+                                          const ClientLog::Clocks& clocks) {
   std::ifstream file(path, std::ios::binary);
   if (!file && errno == ENOENT) {
-    ClientLog log = ClientLog::create(clocks);
-    CATENA_RETURN_IF_ERROR(write_file_durably(path, log.encode(), kSecretFileMode));
-    return log;
+    return std::nullopt;
   }
   std::error_code error;
   const std::uintmax_t size = file_size(path, error);
@@ -36,6 +33,49 @@ Result<ClientLog> load_log(const std::filesystem::path& path, const WriteMarker&
     return make_file_error("read", path, error ? error.value() : errno);
   }
   return ClientLog::decode(bytes, clocks);
+}
+
+Result<ClientLog> load_log(const std::filesystem::path& path,
+                           const std::filesystem::path& copy_path) {
+  ClientLog::Clocks clocks{get_boot_id(), get_boot_time(),
+                           to_seconds(std::chrono::system_clock::now().time_since_epoch())};
+  CATENA_ASSIGN_OR_RETURN(auto copy, read_log(copy_path, clocks));
+  clocks.write_time = copy ? copy->coverage.write_time() : 0;
+  CATENA_ASSIGN_OR_RETURN(auto file, read_log(path, clocks));
+  const bool is_copy_intact = copy && copy->defect.empty();
+  const bool uses_copy =
+      is_copy_intact && (!file || (!file->defect.empty() && !file->is_from_earlier_release));
+  if (uses_copy) {
+    spdlog::warn("the file of clients {}: continuing from its copy {}",
+                 file ? file->defect : "is missing", copy_path.string());
+  } else if (file && !file->defect.empty()) {
+    spdlog::warn(
+        "the file of clients {}: a running client that it lacks may write only after `catena "
+        "volume handover`",
+        file->defect);
+  }
+  const bool has_file = file.has_value();
+  ClientLog log =
+      uses_copy ? *std::move(copy) : std::move(file).value_or(ClientLog::create(clocks));
+  if (!has_file) {
+    CATENA_RETURN_IF_ERROR(write_file_durably(path, log.encode(), kSecretFileMode));
+  }
+  // Clients rely on every loaded entry, including one that a crash has kept out of the copy.
+  if (!is_copy_intact || log.coverage.write_time() != clocks.write_time) {
+    CATENA_RETURN_IF_ERROR(write_file(copy_path, log.encode(), kSecretFileMode));
+  }
+  return log;
+}
+
+Status append_bytes(const FileDescriptor& file, const std::filesystem::path& path,
+                    std::string_view bytes) {
+  // A short write sets no error number.
+  errno = ENOSPC;
+  if (::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
+      ::fdatasync(file.get()) != 0) {
+    return make_file_error("append to", path);
+  }
+  return {};
 }
 
 }  // namespace
@@ -179,20 +219,23 @@ class ClientFile::Store final : public ClientStore {
   std::set<VolumeId> used_volumes_;
 };
 
-Result<std::unique_ptr<ClientFile>> ClientFile::open(const std::filesystem::path& path) {
-  CATENA_ASSIGN_OR_RETURN(WriteMarker marker, WriteMarker::open(path));
-  CATENA_ASSIGN_OR_RETURN(ClientLog log, load_log(path, marker));
+Result<std::unique_ptr<ClientFile>> ClientFile::open(
+    const std::filesystem::path& data_directory, const std::filesystem::path& runtime_directory) {
+  const std::filesystem::path path = get_client_file_path(data_directory);
+  const std::filesystem::path copy_path = get_client_file_path(runtime_directory);
+  CATENA_RETURN_IF_ERROR(create_runtime_directory(runtime_directory));
+  CATENA_ASSIGN_OR_RETURN(ClientLog log, load_log(path, copy_path));
   CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
   CATENA_ASSIGN_OR_RETURN(auto fork_loop, UringLoop::create());
-  return std::make_unique<ClientFile>(path, std::move(log), std::move(marker), std::move(loop),
+  return std::make_unique<ClientFile>(path, copy_path, std::move(log), std::move(loop),
                                       std::move(fork_loop));
 }
 
-ClientFile::ClientFile(std::filesystem::path path, ClientLog log, WriteMarker marker,
+ClientFile::ClientFile(std::filesystem::path path, std::filesystem::path copy_path, ClientLog log,
                        std::unique_ptr<UringLoop> loop, std::unique_ptr<UringLoop> fork_loop)
     : path_(std::move(path)),
+      copy_path_(std::move(copy_path)),
       log_(std::move(log)),
-      marker_(std::move(marker)),
       fork_finder_(std::move(fork_loop)),
       background_(std::move(loop)) {}
 
@@ -237,10 +280,9 @@ void ClientFile::write_entries() {
     return;
   }
   const bool is_compaction_due = size_ > std::max(2 * compacted_size_, kMinCompactionSize);
-  Status status = !file_.is_valid() || is_compaction_due ? replace_file() : append_entries();
-  if (status) {
-    status = marker_.write_time(log_.coverage.write_time());
-  }
+  const Status status = !file_.is_valid() || !copy_.is_valid() || is_compaction_due
+                            ? replace_file()
+                            : append_entries();
   if (!status) {
     if (!std::exchange(has_failed_, true)) {
       spdlog::error("the requests of new clients wait: {}", status.error().message);
@@ -256,14 +298,10 @@ void ClientFile::write_entries() {
   }
 }
 
+// The copy is written last, so a file that is older than its copy has been restored.
 Status ClientFile::append_entries() {
-  // A short write sets no error number.
-  errno = ENOSPC;
-  if (::write(file_.get(), unwritten_entries_.data(), unwritten_entries_.size()) !=
-          std::ssize(unwritten_entries_) ||
-      ::fdatasync(file_.get()) != 0) {
-    return make_file_error("append to", path_);
-  }
+  CATENA_RETURN_IF_ERROR(append_bytes(file_, path_, unwritten_entries_));
+  CATENA_RETURN_IF_ERROR(append_bytes(copy_, copy_path_, unwritten_entries_));
   size_ += unwritten_entries_.size();
   return {};
 }
@@ -275,6 +313,9 @@ Status ClientFile::replace_file() {
   }
   const std::string content = log_.encode();
   CATENA_RETURN_IF_ERROR(write_file_durably(path_, content, kSecretFileMode));
+  CATENA_RETURN_IF_ERROR(create_runtime_directory(copy_path_.parent_path()));
+  CATENA_RETURN_IF_ERROR(write_file(copy_path_, content, kSecretFileMode));
+  copy_ = FileDescriptor(::open(copy_path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
   file_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
   size_ = compacted_size_ = content.size();
   return {};

@@ -13,18 +13,19 @@
 #include "gateway_process/client_log.h"
 #include "gateway_process/fork_finder.h"
 #include "io/file_descriptor.h"
-#include "settings/write_marker.h"
+#include "settings/runtime_directory.h"
 
 namespace catena {
 
 // The ClientRecords of all shards in one file. A background thread appends the changes, and
 // replaces the file once most of it is outdated. Changes that arrive during one write share the
-// next.
+// next. The runtime directory has a copy, which replaces a file that is lost, damaged or outdated.
 class ClientFile {
  public:
-  static Result<std::unique_ptr<ClientFile>> open(const std::filesystem::path& path);
+  static Result<std::unique_ptr<ClientFile>> open(const std::filesystem::path& data_directory,
+                                                  const std::filesystem::path& runtime_directory);
 
-  ClientFile(std::filesystem::path path, ClientLog log, WriteMarker marker,
+  ClientFile(std::filesystem::path path, std::filesystem::path copy_path, ClientLog log,
              std::unique_ptr<UringLoop> loop, std::unique_ptr<UringLoop> fork_loop);
   ClientFile(const ClientFile&) = delete;
   ClientFile& operator=(const ClientFile&) = delete;
@@ -49,13 +50,14 @@ class ClientFile {
   Status replace_file();
 
   std::filesystem::path path_;
+  std::filesystem::path copy_path_;
   ClientLog log_;         // Only the background thread changes it.
   std::mutex log_mutex_;  // For those changes, and for the reads of other threads.
   std::atomic<double> start_time_ = log_.coverage.start_time();
-  WriteMarker marker_;
   std::map<VolumeId, int> user_counts_;  // Of the shards that use each saved volume.
   std::string unwritten_entries_;
   FileDescriptor file_;  // Open only while the file is known to end with a complete entry.
+  FileDescriptor copy_;
   std::size_t size_ = 0;
   std::size_t compacted_size_ = 0;
   std::vector<Callback> callbacks_;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/block.h"
+#include "base/file.h"
+#include "gateway_process/peer_process.h"
 
 namespace catena {
 namespace {
@@ -12,11 +14,11 @@ class ClientFileTest : public testing::Test {
   ClientFileTest() {
     std::string directory = testing::TempDir() + "client_file_XXXXXX";
     path_ = std::filesystem::path(mkdtemp(directory.data())) / "clients";
+    runtime_directory_ = path_.parent_path() / "shm" / "gateway-1";
     reopen_file();
   }
   ~ClientFileTest() override {
     close_file();
-    WriteMarker::remove(path_);
     std::error_code ignored;
     remove_all(path_.parent_path(), ignored);
   }
@@ -27,7 +29,7 @@ class ClientFileTest : public testing::Test {
   }
   void reopen_file() {
     close_file();
-    file_ = ClientFile::open(path_).value();
+    file_ = ClientFile::open(path_.parent_path(), runtime_directory_).value();
     store_ = file_->create_store(*loop_, [](const std::string& name) { return name == "local"; });
   }
 
@@ -44,6 +46,7 @@ class ClientFileTest : public testing::Test {
 
   std::unique_ptr<UringLoop> loop_ = UringLoop::create().value();
   std::filesystem::path path_;
+  std::filesystem::path runtime_directory_;
   std::unique_ptr<ClientFile> file_;
   std::unique_ptr<ClientStore> store_;
 };
@@ -64,7 +67,9 @@ TEST_F(ClientFileTest, RecordThatFollowsAnIncompleteEntrySurvivesARestart) {
   save_record("local", 1, 1);
   save_record("local", 2, 2);
   close_file();
-  resize_file(path_, file_size(path_) - 1);
+  for (const auto& path : {path_, get_client_file_path(runtime_directory_)}) {
+    resize_file(path, file_size(path) - 1);
+  }
   reopen_file();
   save_record("local", 3, 3);
   reopen_file();
@@ -80,15 +85,42 @@ TEST_F(ClientFileTest, ShardKnowsOfTheClientsThatItDoesNotLoad) {
   EXPECT_FALSE(store_->may_have_client(8, 5));
 }
 
-TEST_F(ClientFileTest, RestoredCopyIsIncomplete) {
+TEST_F(ClientFileTest, CopyReplacesAFileThatIsRestoredDamagedOrMissing) {
   store_->handle_first_volume_age(0ns);
   reopen_file();
-  const std::filesystem::path copy_path = path_.parent_path() / "copy";
-  copy_file(path_, copy_path);
+  const std::string old_content = read_file(path_).value();
+  std::uint32_t number = 0;
+  for (const std::string& content : {old_content, std::string("damaged"), std::string()}) {
+    ++number;
+    save_record("local", number, number);
+    close_file();
+    remove(path_);
+    ASSERT_TRUE(content.empty() || write_file(path_, content, kSecretFileMode));
+    reopen_file();
+    EXPECT_EQ(store_->get_start_time(), 0);
+    EXPECT_THAT(store_->load_records(), testing::SizeIs(number));
+  }
+}
+
+TEST_F(ClientFileTest, CopyReceivesTheEntryThatACrashHasKeptOutOfIt) {
+  const std::filesystem::path copy_path = get_client_file_path(runtime_directory_);
   save_record("local", 1, 1);
+  const std::uintmax_t size = file_size(copy_path);
+  save_record("local", 2, 2);
+  close_file();
+  resize_file(copy_path, size);
   reopen_file();
-  EXPECT_EQ(store_->get_start_time(), 0);
-  rename(copy_path, path_);
+  remove(path_);
+  reopen_file();
+  EXPECT_TRUE(store_->may_have_client(7, 2));
+}
+
+TEST_F(ClientFileTest, CopyDoesNotReplaceTheFileOfAnEarlierRelease) {
+  store_->handle_first_volume_age(0ns);
+  close_file();
+  ClientLog log;
+  log.coverage.set_boot_id(get_boot_id());
+  ASSERT_TRUE(write_file(path_, log.encode(), kSecretFileMode));
   reopen_file();
   EXPECT_GT(store_->get_start_time(), 0);
 }

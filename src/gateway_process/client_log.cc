@@ -1,6 +1,6 @@
 #include "gateway_process/client_log.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cstring>
@@ -23,10 +23,7 @@ struct EntryHeader {
 
 // `log` is an earlier state of the file, after which any running process may have used any volume.
 ClientLog mark_incomplete(ClientLog log, const ClientLog::Clocks& clocks, std::string_view cause) {
-  spdlog::warn(
-      "the file of clients {}: a running client that it lacks may write only after `catena volume "
-      "handover`",
-      cause);
+  log.defect = cause;
   log.coverage = ClientLog::create(clocks).coverage;
   for (proto::ClientRecord& record : std::views::values(log.records)) {
     if (!record.has_first_access_index()) {
@@ -49,6 +46,7 @@ ClientLog import_old_file(std::string_view bytes, const ClientLog::Clocks& clock
   }
   ClientLog log = ClientLog::create(clocks);
   if (file.creation_time() != 0) {
+    log.is_from_earlier_release = true;
     const double age = std::max(clocks.unix_time - file.creation_time(), 0.0);
     log.coverage.set_start_time(file.has_lost_records() ? std::max(clocks.boot_time - age, 0.0)
                                                         : 0);
@@ -112,6 +110,7 @@ ClientLog ClientLog::decode(std::string_view bytes, const Clocks& clocks) {
   }
   // Only a power loss tears an entry, and it also ends every process that the entry could describe.
   const bool is_same_boot = log.coverage.boot_id() == clocks.boot_id;
+  log.is_from_earlier_release = is_same_boot && log.coverage.write_time() == 0;
   if (!is_same_boot) {
     log.coverage.Clear();
     log.coverage.set_boot_id(clocks.boot_id);

@@ -21,7 +21,7 @@ struct ClientLog {
     std::string boot_id;
     double boot_time = 0;  // Since the boot.
     double unix_time = 0;
-    double write_time = 0;  // Of the file's last durable entry; see WriteMarker.
+    double write_time = 0;  // Of the last entry of the file's copy; 0 without one.
   };
 
   // Returns the content of a file that is created now.
@@ -48,6 +48,11 @@ struct ClientLog {
   std::set<VolumeId> released_volumes;
   std::uint64_t credentials_revision = 0;
   std::map<std::string, std::vector<proto::TenantCredential>> credentials;  // By tenant.
+
+  // These describe the decoded file, and are not encoded.
+  std::string defect;  // Why it may lack entries, such as "is damaged"; empty if it is complete.
+  // Such a release writes no copy, so the file may be newer although it has no write_time.
+  bool is_from_earlier_release = false;
 };
 
 }  // namespace catena

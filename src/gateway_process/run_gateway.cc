@@ -107,7 +107,7 @@ class GatewayProcess {
  public:
   Status create_shards(const NodeConfig& config) {
     CATENA_ASSIGN_OR_RETURN(client_file_,
-                            ClientFile::open(get_client_file_path(config.data_directory)));
+                            ClientFile::open(config.data_directory, get_runtime_directory(config)));
     CATENA_ASSIGN_OR_RETURN(auto identification_loop, UringLoop::create());
     identification_loop_ = std::make_unique<BackgroundLoop>(std::move(identification_loop));
     for (std::uint32_t index = 0; index < config.gateway.thread_count; ++index) {

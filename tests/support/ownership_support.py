@@ -4,7 +4,10 @@ The volume is "v", and a VM is a qemu-io process that accesses block 0.
 """
 import contextlib
 import json
+import shutil
 import subprocess
+import tomllib
+from pathlib import Path
 
 import nbd
 
@@ -117,10 +120,24 @@ def take_over_volume(cluster, character="N", gateway="gateway-2", volume="v"):
     return start_writer(cluster, character, gateway=gateway, volume=volume)
 
 
+def get_runtime_directory(cluster):
+    """Returns that of gateway-1."""
+    settings = tomllib.loads(Path(cluster.get_node("gateway-1")["config_file"]).read_text())
+    [directory] = Path("/dev/shm").glob(f"catena-*-{settings['cluster_id']}/gateway-1-*")
+    return directory
+
+
+def remove_gateway_state(cluster):
+    """Removes the data directory of the stopped gateway-1, and the copy of its file `clients`."""
+    shutil.rmtree(cluster.get_node("gateway-1")["data_directory"])
+    shutil.rmtree(get_runtime_directory(cluster))
+
+
 def restart_gateway(cluster, loses_clients_file=False):
     cluster.kill("gateway-1")
     if loses_clients_file:
         (cluster.directory / "data/gateway-1/clients").unlink()
+        shutil.rmtree(get_runtime_directory(cluster))
     cluster.start("gateway-1")
     wait_until_serving(cluster)
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import shutil
 import struct
 import subprocess
 
@@ -11,7 +10,7 @@ import pytest
 import raw_nvme
 from admin_api import AdminApi
 from cluster import CATENA, MIB, TIMEOUT_SECONDS, wait_until
-from ownership_support import wait_until_serving
+from ownership_support import remove_gateway_state, wait_until_serving
 from raw_nvme import Controller, NvmeError
 
 pytestmark = pytest.mark.host_environment
@@ -104,7 +103,7 @@ def test_export_owns_its_volume_until_it_is_deleted_even_without_its_gateway(clu
     export = create_export(cluster, "host1")
     Controller(export).write(make_block("a"))
     cluster.kill("gateway-1")
-    shutil.rmtree(cluster.get_node("gateway-1")["data_directory"])
+    remove_gateway_state(cluster)
     cluster.start("gateway-1")
     controller = connect_when_served(export)
     controller.write(make_block("b"))

@@ -2,7 +2,6 @@
 import contextlib
 import os
 import resource
-import shutil
 import socket
 
 import nbd
@@ -13,15 +12,16 @@ from harness import CONFIG_NODES, IO_TIMEOUT, parse_qemu_arguments
 from ownership_support import (LOCAL_LISTENERS, PausedQemu, assert_only_owner_writes,
                                assert_outdated, assert_owner_unaffected, assert_write_refused,
                                close_connections, create_volume, get_address, get_arguments,
-                               get_compacted_file_size, make_server, restart_gateway, start_reader,
-                               start_writer, take_over_volume, wait_for_connection_count,
-                               wait_for_owner, wait_until_held, wait_until_serving)
+                               get_compacted_file_size, make_server, remove_gateway_state,
+                               restart_gateway, start_reader, start_writer, take_over_volume,
+                               wait_for_connection_count, wait_for_owner, wait_until_held,
+                               wait_until_serving)
 from socket_proxy import SocketProxy
 
 
 def lose_data_directory(cluster):
     cluster.kill("gateway-1")
-    shutil.rmtree(cluster.get_node("gateway-1")["data_directory"])
+    remove_gateway_state(cluster)
     cluster.start("gateway-1")
     wait_until_serving(cluster)
 

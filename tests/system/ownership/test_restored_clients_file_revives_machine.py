@@ -1,11 +1,12 @@
-"""An outdated machine cannot write after the file `clients` is restored from an earlier copy."""
+"""Machines keep their rights after the file `clients` is lost or restored from an earlier copy."""
 import os
-from pathlib import Path
+import shutil
 
 import pytest
 
 from disk_support import copy_file
-from harness import HELD_REQUEST_TIMEOUT
+from harness import HELD_REQUEST_TIMEOUT, IO_TIMEOUT
+from ownership_support import get_runtime_directory
 from volume_support import read_first_character
 
 
@@ -31,13 +32,31 @@ def test_outdated_machine_cannot_write(cluster, file_state):
     assert (has_written, read_first_character(cluster, "v")) == (False, "B")
 
 
-def test_marker_is_refused_if_another_user_owns_it_and_ends_with_the_cluster(cluster):
-    descriptors = Path(f"/proc/{cluster.get_node('gateway-1')['pid']}/fd")
-    [marker] = [path for path in map(Path.resolve, descriptors.iterdir())
-                if path.parent == Path("/dev/shm")]
+@pytest.mark.parametrize("fault", ["restored", "damaged", "absent", "directory_absent"])
+def test_owner_writes_after_the_loss_of_the_file(cluster, fault):
+    cluster.run_command("volume", "create", "v", "--size", "1M")
+    path = cluster.directory / "data" / "gateway-1" / "clients"
+    old_content = path.read_bytes()
+    owner = cluster.start_vm("v", "gateway-1")
+    owner.write_block("A")
+    cluster.kill("gateway-1")
+    if fault == "directory_absent":
+        shutil.rmtree(path.parent)
+    elif fault == "absent":
+        path.unlink()
+    else:
+        path.write_bytes(old_content if fault == "restored" else bytes(path.stat().st_size))
+    cluster.start("gateway-1")
+
+    assert owner.try_write("B", IO_TIMEOUT), owner.output
+
+
+def test_runtime_directory_is_refused_if_another_user_owns_it_and_ends_with_the_cluster(cluster):
+    directory = get_runtime_directory(cluster).parent
     cluster.stop("gateway-1")
-    os.chown(marker, 1, 1)
+    os.chown(directory, 1, 1)
     assert "belongs to user 1" in cluster.run_failing(
         "gateway", "--config", cluster.get_node("gateway-1")["config_file"])
+    os.chown(directory, 0, 0)
     cluster.run("dev", "down", "--dir", cluster.directory)
-    assert not marker.exists()
+    assert not directory.exists()

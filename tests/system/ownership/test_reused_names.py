@@ -1,6 +1,5 @@
 """A client of a deleted volume never reaches the next volume of that name."""
 import contextlib
-import shutil
 
 import nbd
 import pytest
@@ -10,8 +9,9 @@ from harness import NbdClient, make_block
 from metadata_support import (rebuild_metadata_store, replace_metadata_store, require_server_count,
                               save_metadata_store)
 from ownership_support import (LOCAL_LISTENERS, assert_owner_unaffected, create_volume, get_address,
-                               get_arguments, isolate_gateway, make_server, restart_gateway,
-                               start_writer, wait_until_attached, wait_until_serving)
+                               get_arguments, isolate_gateway, make_server, remove_gateway_state,
+                               restart_gateway, start_writer, wait_until_attached,
+                               wait_until_serving)
 from packet_filter import end_partition
 from socket_proxy import SocketProxy
 
@@ -74,7 +74,7 @@ def test_vm_that_the_gateway_forgot_never_reaches_a_reused_name(cluster, listene
     create_volume(cluster)
     old_vm = start_writer(cluster, "O", listener, is_pinned=False, **{"reconnect-delay": 1})
     cluster.kill("gateway-1")
-    shutil.rmtree(cluster.get_node("gateway-1")["data_directory"])
+    remove_gateway_state(cluster)
     cluster.run_command("volume", "delete", "v", "--force")
     create_volume(cluster)
     new_vm = start_writer(cluster, "N", gateway="gateway-2")
@@ -191,7 +191,7 @@ def test_remote_vm_never_reaches_a_reused_name_after_all_records_are_lost(cluste
     lose_metadata(cluster, is_restored=True)
     cluster.run_command("credential", "resume", "--all")
     cluster.kill("gateway-1")
-    shutil.rmtree(cluster.get_node("gateway-1")["data_directory"])
+    remove_gateway_state(cluster)
     restart_gateway(cluster)
     create_volume(cluster)
     assert_requests_fail(old_vm)

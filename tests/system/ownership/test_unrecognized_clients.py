@@ -6,8 +6,7 @@ import pytest
 
 from harness import IO_TIMEOUT, make_block
 from ownership_support import (create_volume, get_address, get_arguments, make_server,
-                               restart_gateway, start_reader, start_writer, take_over_volume,
-                               wait_for_owner)
+                               start_reader, start_writer, take_over_volume, wait_for_owner)
 from socket_proxy import SocketProxy
 
 pytestmark = pytest.mark.open_bug
@@ -49,10 +48,3 @@ def test_machines_behind_one_proxy_do_not_write_together(cluster):
     owner.write_block("N")
 
     assert not second_vm.try_write("X", IO_TIMEOUT)
-
-
-def test_owner_writes_after_the_loss_of_the_clients_file(cluster):
-    owner = start_writer(cluster, "O")
-    restart_gateway(cluster, loses_clients_file=True)
-
-    assert owner.try_write("N", IO_TIMEOUT), owner.output

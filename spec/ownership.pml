@@ -5,6 +5,7 @@
  * - The chain is one linearizable object, which chain.pml justifies.
  * - Each client has its own gateway, and one write at a time. Clients connect in the order of their
  *   indexes. One that has ended stays ended; its process would return as another client.
+ * - A process that also uses a second gateway of its host is a second client there.
  * - A request takes effect at once, with or without its reply. The network may also keep a copy of
  *   one ACQUIRE and of one write, and deliver it at any later time.
  * - There is no clock. Each timeout may expire whenever a client waits.
@@ -363,6 +364,26 @@ end:
        fi;
 #ifdef MISTAKE_UNKNOWN_CLIENT_IS_NEW
        SELF.first_access_index = table.index
+#endif
+     }
+  :: d_step { /* The first access of a client whose process is also the previous client. */
+       CAN_APPEND && IS_RUNNING(client) && !SELF.has_access &&
+       unknown_count < MAX_UNKNOWN_CLIENTS && client > 0 &&
+       IS_RUNNING(client - 1) && clients[client - 1].has_access ->
+       unknown_count++;
+       complete_access();
+       if
+       :: (table.outdated_clients & (1 << (client - 1))) != 0 ->
+          table.outdated_clients = table.outdated_clients | (1 << client)
+       :: else
+       fi;
+#ifndef MISTAKE_SECOND_GATEWAY_RENEWS_PROCESS
+       if
+       :: table.last_writer != clients[client - 1].number ->
+          SELF.first_access_index = (table.min_number > clients[client - 1].number ->
+                                     0 : clients[client - 1].first_access_index)
+       :: else
+       fi
 #endif
      }
 #ifdef MISTAKE_READ_BEFORE_ACCESS_IS_SAVED

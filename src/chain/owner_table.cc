@@ -187,6 +187,9 @@ std::uint64_t OwnerTable::get_imported_number(NodeId gateway, std::uint32_t clie
 
 void OwnerTable::fill_reply(proto::OwnershipReply& reply) const {
   reply.set_table_version(state_.version);
+  if (reply.operation() == proto::OwnershipRequest::ACCESS) {
+    reply.set_min_client_number(state_.min_client_number);
+  }
   if (state_.owner.number != 0) {
     *reply.mutable_owner() = describe_owner();
   }

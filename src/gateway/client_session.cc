@@ -204,6 +204,26 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
   }
 }
 
+// A process may hold what it has read through other gateways. That is current if it wrote last.
+std::uint64_t ClientSession::get_first_access_index(
+    const OwnershipReply& reply, const std::vector<ClientStore::Access>& other_accesses) const {
+  const proto::Writer& writer = reply.last_writer();
+  const bool has_written_here = NodeId{writer.gateway()} == strip_shard(context_.node) &&
+                                writer.process_id() == record.identity().process_id();
+  std::uint64_t index = reply.commit_index();
+  for (const ClientStore::Access& access : other_accesses) {
+    if (reply.has_last_writer() && writer.client_number() == access.client_number) {
+      return reply.commit_index();
+    }
+    // Only a known access shows that the writer's process id was already that of this process.
+    if (!has_written_here || access.first_access_index == 0) {
+      const bool is_outdated = reply.min_client_number() > access.client_number;
+      index = is_outdated ? 0 : std::min(index, access.first_access_index);
+    }
+  }
+  return index;
+}
+
 void ClientSession::finish_operation(const OwnershipReply& reply) {
   switch (reply.operation()) {
     case OwnershipRequest::RELEASE:
@@ -226,8 +246,12 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
       }
       return;
     case OwnershipRequest::ACCESS:
-      record.set_first_access_index(reply.commit_index());
-      break;
+      if (const auto accesses = context_.client_store.find_other_accesses(record)) {
+        record.set_first_access_index(get_first_access_index(reply, *accesses));
+        break;
+      }
+      start_retry_timer(kMaxRetryDelay);  // The gateway lacks file descriptors or memory.
+      return;
     case OwnershipRequest::QUERY:
       refuse_outdated_handovers(reply.table_version());
       if (!is_awaiting_handover()) {

@@ -119,6 +119,9 @@ class ClientSession {
   }
   [[nodiscard]] std::optional<proto::OwnershipRequest::Operation> choose_operation() const;
   void send_operation(proto::OwnershipRequest::Operation operation);
+  [[nodiscard]] std::uint64_t get_first_access_index(
+      const proto::OwnershipReply& reply,
+      const std::vector<ClientStore::Access>& other_accesses) const;
   void finish_operation(const proto::OwnershipReply& reply);
   // Gives an NVMe export a handover, and returns true, if only its predecessors prevent its write.
   bool succeed_export(const proto::OwnershipReply& reply);

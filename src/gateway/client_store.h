@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "base/ids.h"
 #include "gateway/client_record.pb.h"
 #include "io/event_loop.h"
@@ -27,6 +28,11 @@ class ClientStore {
  public:
   using Credentials = proto::GatewayUpdate::Credentials;
   using ForksCallback = std::move_only_function<void(std::vector<proto::ClientIdentity>)>;
+  // See ClientRecord.
+  struct Access {
+    std::uint64_t client_number = 0;
+    std::uint64_t first_access_index = 0;
+  };
 
   virtual ~ClientStore() = default;
 
@@ -43,6 +49,9 @@ class ClientStore {
   // Returns whether a saved record of any shard may be that of this client. Shards are chosen by
   // name, so the clients of a renamed volume can be on two.
   virtual bool may_have_client(VolumeId volume, std::uint64_t client_number) = 0;
+  // Returns the first accesses of the record's process to its volume through the host's other
+  // gateways, for the clients that have not ended there.
+  virtual Result<std::vector<Access>> find_other_accesses(const proto::ClientRecord& record) = 0;
   // Returns the volumes that earlier gateway processes have saved and not released.
   virtual std::vector<VolumeId> load_used_volumes() = 0;
   // Returns the saved chain, if any.

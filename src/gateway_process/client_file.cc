@@ -5,7 +5,6 @@
 
 #include <fstream>
 #include <ranges>
-#include <set>
 
 #include "base/assign_or_return.h"
 #include "base/block.h"
@@ -105,6 +104,10 @@ class ClientFile::Store final : public ClientStore {
   }
 
   void save_record(const proto::ClientRecord& record, Callback callback) override {
+    // The process may connect to another gateway as soon as its disconnect is complete.
+    if (record.state() == proto::ClientRecord::ENDED) {
+      file_.access_index_.erase_entries(record);
+    }
     proto::ClientRecords entry;
     *entry.add_records() = record;
     file_.add_entry(std::move(entry), [&loop = loop_, callback = std::move(callback)]() mutable {
@@ -126,6 +129,10 @@ class ClientFile::Store final : public ClientStore {
     return std::any_of(
         records.lower_bound({volume, 0}), records.upper_bound({volume, UINT32_MAX}),
         [&](const auto& entry) { return may_have_number(entry.second, client_number); });
+  }
+
+  Result<std::vector<Access>> find_other_accesses(const proto::ClientRecord& record) override {
+    return file_.access_index_.find_other_accesses(record);
   }
 
   std::vector<VolumeId> load_used_volumes() override {
@@ -225,6 +232,9 @@ Result<std::unique_ptr<ClientFile>> ClientFile::open(
   const std::filesystem::path copy_path = get_client_file_path(runtime_directory);
   CATENA_RETURN_IF_ERROR(create_runtime_directory(runtime_directory));
   CATENA_ASSIGN_OR_RETURN(ClientLog log, load_log(path, copy_path));
+  for (const proto::ClientRecord& record : std::views::values(log.records)) {
+    CATENA_RETURN_IF_ERROR(AccessIndex(runtime_directory).add_record(record));
+  }
   CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
   CATENA_ASSIGN_OR_RETURN(auto fork_loop, UringLoop::create());
   return std::make_unique<ClientFile>(path, copy_path, std::move(log), std::move(loop),
@@ -267,6 +277,16 @@ void ClientFile::append_entry(proto::ClientRecords entry, Callback callback) {
     const std::scoped_lock lock(log_mutex_);
     log_.apply_entry(entry);
   }
+  for (const proto::ClientRecord& record : entry.records()) {
+    unindexed_keys_.emplace(record.volume().id(), record.id());
+    if (record.state() == proto::ClientRecord::ENDED) {
+      access_index_.erase_record(record);
+    }
+  }
+  for (const proto::ClientRecord& record : entry.erased_records()) {
+    unindexed_keys_.erase({record.volume().id(), record.id()});
+    access_index_.erase_record(record);
+  }
   if (!has_failed_) {  // Otherwise the file is replaced.
     unwritten_entries_ += ClientLog::encode_entry(entry);
   }
@@ -280,9 +300,11 @@ void ClientFile::write_entries() {
     return;
   }
   const bool is_compaction_due = size_ > std::max(2 * compacted_size_, kMinCompactionSize);
-  const Status status = !file_.is_valid() || !copy_.is_valid() || is_compaction_due
-                            ? replace_file()
-                            : append_entries();
+  Status status = !file_.is_valid() || !copy_.is_valid() || is_compaction_due ? replace_file()
+                                                                              : append_entries();
+  if (status) {
+    status = update_access_index();
+  }
   if (!status) {
     if (!std::exchange(has_failed_, true)) {
       spdlog::error("the requests of new clients wait: {}", status.error().message);
@@ -303,6 +325,14 @@ Status ClientFile::append_entries() {
   CATENA_RETURN_IF_ERROR(append_bytes(file_, path_, unwritten_entries_));
   CATENA_RETURN_IF_ERROR(append_bytes(copy_, copy_path_, unwritten_entries_));
   size_ += unwritten_entries_.size();
+  return {};
+}
+
+Status ClientFile::update_access_index() {
+  for (const ClientLog::Key& key : unindexed_keys_) {
+    CATENA_RETURN_IF_ERROR(access_index_.add_record(log_.records.at(key)));
+  }
+  unindexed_keys_.clear();
   return {};
 }
 

@@ -6,9 +6,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "gateway/client_store.h"
+#include "gateway_process/access_index.h"
 #include "gateway_process/background_loop.h"
 #include "gateway_process/client_log.h"
 #include "gateway_process/fork_finder.h"
@@ -48,14 +50,18 @@ class ClientFile {
   void write_entries();
   Status append_entries();
   Status replace_file();
+  Status update_access_index();
 
   std::filesystem::path path_;
   std::filesystem::path copy_path_;
+  AccessIndex access_index_{copy_path_.parent_path()};
   ClientLog log_;         // Only the background thread changes it.
   std::mutex log_mutex_;  // For those changes, and for the reads of other threads.
   std::atomic<double> start_time_ = log_.coverage.start_time();
   std::map<VolumeId, int> user_counts_;  // Of the shards that use each saved volume.
   std::string unwritten_entries_;
+  std::set<ClientLog::Key>
+      unindexed_keys_;   // Of the records that have changed since the last write.
   FileDescriptor file_;  // Open only while the file is known to end with a complete entry.
   FileDescriptor copy_;
   std::size_t size_ = 0;

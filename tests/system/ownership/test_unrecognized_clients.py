@@ -1,10 +1,9 @@
 """Open bugs: clients whose past the gateway cannot see in their process."""
 import contextlib
 
-import nbd
 import pytest
 
-from harness import IO_TIMEOUT, make_block
+from harness import IO_TIMEOUT
 from ownership_support import (create_volume, get_address, get_arguments, make_server,
                                start_reader, start_writer, take_over_volume, wait_for_owner)
 from socket_proxy import SocketProxy
@@ -15,17 +14,6 @@ pytestmark = pytest.mark.open_bug
 @pytest.fixture(autouse=True)
 def volume(cluster):
     create_volume(cluster)
-
-
-def test_outdated_process_cannot_write_through_another_gateway_of_its_host(cluster):
-    cluster.connect_client("v", "gateway-1").read_data(0, 2)
-    start_writer(cluster, "N").quit_process()
-    wait_for_owner(cluster, None)
-
-    with contextlib.suppress(nbd.Error):
-        cluster.connect_client("v", "gateway-2").write_data(make_block("X"), 0)
-
-    assert start_reader(cluster).read_character() == "N"
 
 
 def test_migration_target_of_an_outdated_machine_cannot_write(cluster):

@@ -28,7 +28,17 @@ inline bool is_same_client(const proto::ClientIdentity& left, const proto::Clien
           (!left.layout_id().empty() && left.layout_id() == right.layout_id()));
 }
 
-// Without the stack addresses, the result is also true for an unrelated daemon of the same name.
+// A fork can edit its arguments in place. It changes their size only by setting a title, which
+// replaces the first one.
+inline bool has_other_arguments(const proto::ClientIdentity& left,
+                                const proto::ClientIdentity& right) {
+  return left.command_line_size() != 0 && right.command_line_size() != 0 &&
+         left.command_line_size() != right.command_line_size() &&
+         left.first_argument_checksum() == right.first_argument_checksum();
+}
+
+// Without the stack addresses, the result is also true for an unrelated daemon of the same name
+// whose arguments have the same size.
 inline bool may_be_fork_of(const proto::ClientIdentity& fork, const proto::ClientIdentity& client) {
   const auto get_boot_id = [](std::string_view program) {
     return program.substr(program.rfind(' ') + 1);
@@ -37,7 +47,7 @@ inline bool may_be_fork_of(const proto::ClientIdentity& fork, const proto::Clien
   return fork.is_orphan() && get_boot_id(fork.program()) == get_boot_id(client.program()) &&
          fork.start_time() >= client.start_time() &&
          (has_addresses ? fork.stack_address() == client.stack_address()
-                        : fork.command() == client.command());
+                        : fork.command() == client.command() && !has_other_arguments(fork, client));
 }
 
 }  // namespace catena

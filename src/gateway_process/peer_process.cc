@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/assign_or_return.h"
+#include "base/checksum.h"
 #include "base/file.h"
 #include "io/socket.h"
 #include "io/socket_diagnostics.h"
@@ -93,6 +94,13 @@ Result<proto::ClientIdentity> identify_process(const ProcessStatus& process) {
   identity.set_process_id(program.id);
   identity.set_command(program.command);
   identity.set_stack_address(program.stack_address);
+  if (program.stack_address == 0) {
+    const std::string arguments =
+        read_file(fmt::format("/proc/{}/cmdline", program.id)).value_or("");
+    identity.set_command_line_size(arguments.size());
+    identity.set_first_argument_checksum(
+        compute_crc32c(to_bytes(std::string_view(arguments).substr(0, arguments.find('\0')))));
+  }
   if (program.stack_address != 0 && (program.flags & kHasRandomLayout) != 0) {
     identity.set_layout_id(fmt::format("{:x} {}", program.stack_address, get_boot_id()));
   }

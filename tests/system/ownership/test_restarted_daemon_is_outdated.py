@@ -11,20 +11,22 @@ import time
 import pytest
 
 from harness import IO_TIMEOUT, make_block, require_condition, wait_until
-from ownership_support import create_volume, get_arguments, wait_until_serving
+from ownership_support import create_volume, get_arguments, start_writer, wait_until_serving
 
 WRITE_TIMEOUT = 10
 
 
 class QemuProcess:
-    """A QEMU without a guest or a disk."""
+    """A QEMU without a guest or a disk. Only `extra_arguments` change its command line's size."""
 
-    def __init__(self, cluster, name, is_daemon=True):
+    def __init__(self, cluster, name, is_daemon=True, extra_arguments=()):
+        name = name.ljust(10, "_")
         monitor_path, pid_path = (cluster.directory / f"{name}.{kind}" for kind in ("qmp", "pid"))
         process = subprocess.Popen(
             ["qemu-system-x86_64", "-S", "-m", "32", "-nodefaults", "-display", "none",
              "-qmp", f"unix:{monitor_path},server=on,wait=off", "-pidfile", pid_path,
-             *["-daemonize"] * is_daemon], stdout=subprocess.DEVNULL)
+             *(["-daemonize"] if is_daemon else ["-no-reboot"]), *extra_arguments],
+            stdout=subprocess.DEVNULL)
         cluster.exit_stack.callback(process.wait)
         connection = cluster.exit_stack.enter_context(socket.socket(socket.AF_UNIX))
         connection.settimeout(IO_TIMEOUT)
@@ -113,3 +115,15 @@ def test_running_machine_takes_the_disk_of_a_killed_one(cluster, has_other_machi
     first_machine.kill_process()
 
     assert_machine_writes(cluster, second_machine, arguments)
+
+
+@pytest.mark.open_bug("same_size")
+@pytest.mark.parametrize("extra_arguments", [["-name", "other"], []],
+                         ids=["other_size", "same_size"])
+def test_unrelated_daemon_is_not_outdated_as_the_fork_of_a_killed_machine(cluster, extra_arguments):
+    arguments, first_machine = start_first_machine(cluster, is_daemon=False)
+    daemon = QemuProcess(cluster, "unrelated", extra_arguments=extra_arguments)
+    first_machine.kill_process()
+    start_writer(cluster, "N", gateway="gateway-2").quit_process()
+
+    assert_machine_writes(cluster, daemon, arguments)

@@ -11,7 +11,7 @@ from cluster import TIMEOUT_SECONDS, wait_until
 from guest_image import build_initramfs, get_kernel
 
 DISK_NODE = "disk0"
-KERNEL_ARGUMENTS = "console=ttyS0 loglevel=1 panic=-1 no_timer_check"
+KERNEL_ARGUMENTS = "console=ttyS0 loglevel=1 panic=-1 no_timer_check nosoftlockup"
 # QEMU 7.2 with TCG corrupts migrating guests whose RAM is a multiple of 256 KiB.
 MEMORY_KIB = 262152
 

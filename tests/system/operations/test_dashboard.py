@@ -22,6 +22,11 @@ def wait_for_text(browser, selector, expected):
                f"{selector} shows {expected!r}")
 
 
+def select_unhealthy_volumes(browser):
+    """A click can miss the checkbox, which moves when a problem appears."""
+    browser.find_element("id", "unhealthy").send_keys(" ")
+
+
 def get_text(browser, selector):
     return browser.execute_script(
         "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent).join()",
@@ -86,16 +91,17 @@ def test_dashboard_lists_a_volume_whose_io_fails_as_not_healthy(cluster, work_di
         enter_token(browser, (work_directory / "monitor/api.token").read_text().strip())
         wait_for_text(browser, "#volume-rows", "working")
         handle.pwrite(bytes(4096), 0)
-        wait_until(lambda: cluster.run_json("volume", "show", "failing")["owner"], "it is owned")
+        wait_until(lambda: (volume := cluster.run_json("volume", "show", "failing"))["owner"]
+                   and volume["attached_gateways"], "the chain and the gateway report the client")
         cluster.pause("gateway-1")
-        browser.find_element("id", "unhealthy").click()
+        select_unhealthy_volumes(browser)
         wait_until(lambda: "I/O waits or fails" in (text := get_text(browser, "#volume-rows"))
                    and "working" not in text, "only the failing volume is listed")
         cluster.resume("gateway-1")
 
 
 def test_dashboard_shows_the_unavailable_volume_first_with_a_selectable_cause(make_cluster):
-    cluster = make_cluster(servers=6)
+    cluster = make_cluster(servers=6, settings={"recovery.rebalance": "false"})
     cluster.create_volume("a", "1M", "--count", 40)
     cluster.create_volume("z", "1M")
     servers = set(cluster.get_chain("z"))
@@ -108,7 +114,7 @@ def test_dashboard_shows_the_unavailable_volume_first_with_a_selectable_cause(ma
     with open_dashboard(api.get_address(), api.token) as browser:
         browser.set_window_size(1280, 1000)
         wait_for_text(browser, "#volume-note", "The first 15")
-        browser.find_element("id", "unhealthy").click()
+        select_unhealthy_volumes(browser)
         wait_for_text(browser, "#volume-note", "The first 15 that match; 1 unavailable and")
         wait_until(lambda: get_text(browser, "#volume-rows tr:first-child td:first-child") == "z",
                    "the unavailable volume is first")

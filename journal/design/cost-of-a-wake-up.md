@@ -23,19 +23,39 @@ Each zone needs its own copy of the file: two zones that shared one were 2 to 5%
 The samples fall on single loads, which cost about 0.3 µs each, so a wake-up is about 100 cache or TLB misses in user space. The onset of a cut has the same profile.
 A server had no page fault in 3 s. With TLS on a disk, OpenSSL takes 17% and the submission of disk requests 12%. Requests of a busy server do not go to io_uring's workers.
 
-## Kept
+## Built
 
 | Change, each against the one before it | Server CPU on tmpfs | Gateway CPU | Load generator |
 |---|---|---|---|
-| Wait in epoll while no disk request is pending | -4 to -5% | -3 to -5% | -6 to -8% |
+| Reverted: wait in epoll while no disk request is pending | -4 to -5% | -3 to -5% | -6 to -8% |
 | Fewer pointers: epoll returns the callback, a connection contains its stream and its first segments, one hash lookup finds a link, and a timer's callback needs no allocation | -2% | -3% | -2% |
 | Deferrable timers for the journal and the merge policy, and a hash lookup for stored replicas | -1%, and 0.15 fewer wake-ups for a request | | |
 
-On a disk with TLS, the three together changed a server's time by less than the noise (571 and 572 against 562 and 588 µs), and a gateway's by -5%. Such a server waits in the ring for half of its wake-ups.
+On a disk with TLS, the three together changed a server's time by less than the noise (571 and 572 against 562 and 588 µs), and a gateway's by -5%.
 
-**Waiting in epoll.** The ring used to poll the epoll instance permanently, so a message passed both. The poll request is now armed only for a wait that needs the ring. The first version returned to epoll as soon as
-the disk was idle. The armed request then completed unseen and ended the ring's next wait at once, which cost up to 7% on a disk. So the loop stays in the ring until that request has completed.
-epoll returns `EINTR` after `SIGSTOP` and `SIGCONT`, and is then asked again, so that a process still sees its input before its timeouts.
+**Waiting in epoll** is in commit `ae07948c`. The ring polls the epoll instance, so a message passes both, and a loop without a pending disk request can skip the ring. It passed the replication and availability tests,
+and then failed the check of what it costs elsewhere. With compilers of the lowest priority on every core, three servers with TLS on tmpfs, two runs of 1.5 s:
+
+| One volume, 4 KiB at depth 256 | Writes/s | Servers running, s | Waiting for a core, s | Migrations |
+|---|---|---|---|---|
+| Ring | 49,800; 54,700 | 3.8; 3.9 | 0.9; 0.5 | 33; 12 |
+| epoll | 38,700; 35,200 | 2.2; 2.2 | 1.6; 1.6 | 155; 137 |
+
+Writes of 1 MiB lost 30 and 42%. The likely cause, not traced: a socket wakes its waiter with the hint that the sender is about to sleep, epoll passes that on, and the ring does not. Without an idle core the kernel then moves the
+receiver to the sender's core, and the stages of a chain take turns. A host that also runs guests often has no idle core. epoll's timeouts also have the thread's timer slack: a wait of 0.7 µs took 69 µs instead of 15, and the
+store waits like that between the steps of its background work. Using epoll only for sparse traffic would still put a quiet server behind a busy gateway, for no gain on a disk.
+
+**The two kept changes are below the resolution of runs in sequence.** Three alternating runs of `99980f03` and of the kept changes on an otherwise idle 32-core machine, with TLS. The host was busy in the third run of the old code.
+
+| | Before | After |
+|---|---|---|
+| `bench/lone_write.py --servers 100`, tmpfs: server CPU, µs | 452, 447, 521 | 438, 484, 452 |
+| Server wake-ups | 3.32, 3.33, 3.29 | 3.25, 3.24, 3.31 |
+| `--servers 30` on a disk: server CPU, µs | 786, 833, 1,104 | 758, 818, 833 |
+| `bench/one_volume.py`: one volume, thousands of 4 KiB writes/s | 128, 137, 126 | 123, 120, 120 |
+| One server | 105, 125, 107 | 119, 99, 95 |
+
+The fourth row may be a loss of 6%. A profile of that load explains only 0.5%, for a byte queue that releases its segment list whenever it is empty.
 
 **Deferrable timers** run at the first wake-up within a window, and cause one only at its end. A timer that detects failures must not use one. The simulator runs them at the end of the window.
 

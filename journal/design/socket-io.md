@@ -13,7 +13,7 @@ because peers act on a reset immediately and on silence only after a second.
 | A receive request with its own buffer per connection | Pins a buffer for each idle connection. Not built. |
 | Multishot receive with a buffer ring | Cannot receive a large message in place, needs a cancellation for backpressure, and lets one connection take every buffer. Not built. |
 | Poll requests in the ring, then `recv` and `sendmsg` | Built first; replaced. |
-| One epoll instance that the ring polls, then `recv` and `sendmsg` | Chosen. Without a pending disk request the loop [waits in epoll directly](cost-of-a-wake-up.md). |
+| One epoll instance that the ring polls, then `recv` and `sendmsg` | Chosen. [Waiting in epoll directly](cost-of-a-wake-up.md#built) was tried and reverted. |
 
 With readiness, all connections of a thread share one 256 KiB receive buffer. A small read is copied
 out of it, a large one keeps it, and a large message is received directly into its final buffer. Output

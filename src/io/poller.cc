@@ -1,8 +1,6 @@
 #include "io/poller.h"
 
-#include <algorithm>
 #include <span>
-#include <utility>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -30,30 +28,18 @@ void Poller::remove(int descriptor, EventCallback& callback) {
   }
 }
 
-void Poller::wait_for_events(std::optional<Duration> timeout) {
-  const Duration limit = std::max(timeout.value_or(0ns), 0ns);
-  const timespec time{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s).count()};
-  const int capacity = std::ssize(events_);
-  int count =
-      ::epoll_pwait2(epoll_.get(), events_.data(), capacity, timeout ? &time : nullptr, nullptr);
-  // A process that was stopped must see the input that has arrived before it runs its timeouts.
-  if (count < 0 && errno == EINTR) {
-    count = ::epoll_wait(epoll_.get(), events_.data(), capacity, 0);
-  }
-  CATENA_CHECK(count >= 0, "{}", make_system_error("epoll_pwait2").error().message);
-  event_count_ = count;
-}
-
 void Poller::dispatch_events() {
-  while (event_count_ != 0) {
+  const int batch_size = std::ssize(events_);
+  for (int count = batch_size; count == batch_size;) {
+    count = ::epoll_wait(epoll_.get(), events_.data(), batch_size, 0);
+    CATENA_CHECK(count >= 0, "{}", make_system_error("epoll_wait").error().message);
+    event_count_ = count;
     for (const epoll_event& event : std::span(events_).first(event_count_)) {
       if (auto* callback = static_cast<EventCallback*>(event.data.ptr)) {
         (*callback)(event.events);
       }
     }
-    if (std::exchange(event_count_, 0) == events_.size()) {
-      wait_for_events(0ns);
-    }
+    event_count_ = 0;
   }
 }
 

@@ -5,9 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <optional>
 
-#include "base/clock.h"
 #include "io/file_descriptor.h"
 
 namespace catena {
@@ -27,20 +25,17 @@ class Poller {
   void add(int descriptor, std::uint32_t events, EventCallback& callback);
   void set_events(int descriptor, std::uint32_t events, EventCallback& callback);
   void remove(int descriptor, EventCallback& callback);
-  // Waits until a descriptor is ready, for at most `timeout` if there is one.
-  void wait_for_events(std::optional<Duration> timeout);
-  // Runs the callbacks of the descriptors that wait_for_events found, and of all that did not fit
-  // into its batch.
+  // Runs the callbacks of the ready descriptors.
   void dispatch_events();
 
-  // Becomes readable when `wait_for_events` would not wait.
+  // Becomes readable when `dispatch_events` has work.
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
 
  private:
   void control(int operation, int descriptor, std::uint32_t events, EventCallback& callback);
 
   FileDescriptor epoll_;
-  std::size_t event_count_ = 0;  // Until dispatch_events returns.
+  std::size_t event_count_ = 0;  // Of the batch that is being dispatched.
   std::array<epoll_event, 256> events_{};
 };
 

@@ -41,10 +41,6 @@ bool reset_event(int event) {
   return eventfd_read(event, &count) == 0;
 }
 
-std::optional<Duration> get_timeout(TimePoint deadline, TimePoint now) {
-  return deadline == TimePoint::max() ? std::nullopt : std::optional(deadline - now);
-}
-
 void raise_open_file_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
@@ -70,11 +66,12 @@ UringLoop::UringLoop(std::unique_ptr<Ring> ring, Duration max_poll_duration)
       wake_event_(create_event()) {
   poller_.add(wake_event_.get(), EPOLLIN,
               event_callbacks_.emplace_back([this](std::uint32_t) { run_posted_callbacks(); }));
+  watch_poller();
 }
 
 UringLoop::~UringLoop() {
   // The kernel may access the memory of pending operations until they complete.
-  for (std::size_t count = get_operation_count(); count > 0;) {
+  for (std::size_t count = completions_.size() - free_completion_indexes_.size(); count > 0;) {
     enter_ring(std::nullopt);
     while (const auto event = ring_->take_event()) {
       count -= event->id == kPollerRequestId ? 0 : 1;
@@ -99,7 +96,8 @@ void UringLoop::run() {
     if (is_stop_requested_.load(std::memory_order_relaxed) && is_stop_requested_.exchange(false)) {
       break;
     }
-    process_events();
+    wait_for_events();
+    dispatch_events();
     const TimePoint now = get_time();
     running_.swap(deferred_input_);
     run_callbacks(running_);
@@ -173,39 +171,24 @@ void UringLoop::start_operation(const io_uring_sqe& request, Completion completi
 }
 
 void UringLoop::watch_poller() {
-  if (!std::exchange(is_poller_watched_, true)) {
-    io_uring_sqe request{};
-    io_uring_prep_poll_add(&request, poller_.get_descriptor(), POLLIN);
-    ring_->queue_request(request, kPollerRequestId);
-  }
+  io_uring_sqe request{};
+  io_uring_prep_poll_multishot(&request, poller_.get_descriptor(), POLLIN);
+  ring_->queue_request(request, kPollerRequestId);
 }
 
-void UringLoop::process_events() {
+void UringLoop::wait_for_events() {
   const TimePoint start_time = get_time();
-  const TimePoint deadline = has_deferred_callbacks() ? start_time : timers_.get_next_deadline();
-  const bool may_wait = deadline > start_time;
-  const Duration poll_duration = may_wait ? poll_policy_.get_poll_duration(start_time) : 0ns;
-  // A poll request that completed during a wait in epoll would end the ring's next wait at once.
-  const bool uses_ring = get_operation_count() != 0 || is_poller_watched_ || poll_duration > 0ns;
-  if (uses_ring) {
-    watch_poller();
-    if (poll_duration > 0ns) {
-      poll_until(std::min(deadline, start_time + poll_duration));
-    }
-    enter_ring(get_timeout(deadline, get_time()));
-  } else {
-    poller_.wait_for_events(get_timeout(deadline, start_time));
+  const TimePoint deadline = timers_.get_next_deadline();
+  if (!deferred_input_.empty() || !deferred_.empty() || !deferred_output_.empty() ||
+      deadline <= start_time || ring_->has_events()) {
+    enter_ring(0ns);
+    return;
   }
-  if (may_wait) {
-    poll_policy_.record_wait(get_time() - start_time);
+  if (const Duration duration = poll_policy_.get_poll_duration(start_time); duration > 0ns) {
+    poll_until(std::min(deadline, start_time + duration));
   }
-  if (uses_ring) {
-    dispatch_completions();
-    if (!is_poller_watched_) {
-      poller_.wait_for_events(0ns);
-    }
-  }
-  poller_.dispatch_events();
+  enter_ring(deadline == TimePoint::max() ? std::nullopt : std::optional(deadline - get_time()));
+  poll_policy_.record_wait(get_time() - start_time);
 }
 
 void UringLoop::poll_until(TimePoint deadline) {
@@ -223,14 +206,21 @@ void UringLoop::enter_ring(std::optional<Duration> timeout) {
   CATENA_CHECK(status, "{}", status.error().message);
 }
 
-void UringLoop::dispatch_completions() {
+void UringLoop::dispatch_events() {
+  bool is_poller_ready = false;
   while (const auto event = ring_->take_event()) {
     if (event->id == kPollerRequestId) {
-      is_poller_watched_ = false;
+      is_poller_ready = true;
+      if (!event->has_more) {
+        watch_poller();  // The kernel ends the request when the completion queue overflows.
+      }
     } else {
       free_completion_indexes_.push_back(event->id);
       std::exchange(completions_[event->id], nullptr)(event->result);
     }
+  }
+  if (is_poller_ready) {
+    poller_.dispatch_events();
   }
 }
 

@@ -21,7 +21,8 @@ namespace catena {
 
 // The production EventLoop, on io_uring. One iteration handles completions, socket input, timers,
 // deferred callbacks and socket output in this order, then submits and waits in one system call.
-// Without a pending operation it waits in epoll directly (journal/design/socket-io.md).
+// A wait in epoll would make the kernel move the thread to the core of a busy sender
+// (journal/design/cost-of-a-wake-up.md).
 //
 // A loop may be created on one thread and then used on another, but it belongs to the first thread
 // that runs it. Only `post` and `stop` are thread-safe. It must outlive everything that uses it.
@@ -67,16 +68,9 @@ class UringLoop final : public EventLoop {
  private:
   UringLoop(std::unique_ptr<Ring> ring, Duration max_poll_duration);
 
-  [[nodiscard]] std::size_t get_operation_count() const {
-    return completions_.size() - free_completion_indexes_.size();
-  }
-  [[nodiscard]] bool has_deferred_callbacks() const {
-    return !deferred_input_.empty() || !deferred_.empty() || !deferred_output_.empty();
-  }
   void watch_poller();
-  void dispatch_completions();
-  // Waits for events and runs their callbacks.
-  void process_events();
+  void dispatch_events();
+  void wait_for_events();
   void poll_until(TimePoint deadline);
   void enter_ring(std::optional<Duration> timeout);
   void run_deferred_callbacks();

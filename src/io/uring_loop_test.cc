@@ -65,7 +65,6 @@ TEST(PollerTest, SkipsTheEventOfADescriptorThatACallbackRemoved) {
     };
     poller.add(events[index].get(), EPOLLIN, callbacks[index]);
   }
-  poller.wait_for_events(std::nullopt);
   poller.dispatch_events();
   EXPECT_EQ(run_count, 1);
 }

@@ -125,7 +125,7 @@ void sort_by_remaining_bytes(const Volume& volume, ReplicaList& replicas) {
 
 ReplicaList choose_targets(const Zone& zone, const Volume& volume) {
   ReplicaList targets = select_replicas(volume, [&](const Replica& replica) {
-    if (zone.is_leaving(replica)) {
+    if (zone.is_leaving(replica) || zone.is_suspended(volume, replica)) {
       return false;
     }
     if (!replica.is_member()) {
@@ -148,7 +148,7 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
       return false;
     }
     return !server.is_overdue &&
-           (!server.view.is_reachable ||
+           (!server.view.is_reachable || zone.is_suspended(volume, replica) ||
             (is_retained && server.view.is_held_down && !server.is_overdue_while_held_down));
   });
 }
@@ -209,7 +209,9 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumeP
     return std::tuple(successor != nullptr && volume.is_full(*successor), replica);
   });
   for (const Replica* replica : leaving) {
-    if (full_count < count_required_copies(*replica, plan)) {
+    if (full_count < (zone.is_suspended(volume, *replica)
+                          ? kMinMemberCount
+                          : count_required_copies(*replica, plan))) {
       members.push_back(replica);
       ++full_count;
     }
@@ -229,7 +231,8 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumeP
   return members;
 }
 
-std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan& plan) {
+std::optional<ChangeReason> choose_change(const Zone& zone, const Volume& volume,
+                                          const VolumePlan& plan) {
   if (plan.members.size() < kMinMemberCount) {
     return std::nullopt;
   }
@@ -241,7 +244,8 @@ std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan
     if (!replica.is_member() || contains(plan.members, replica)) {
       continue;
     }
-    if (!contains(plan.awaited, replica) || plan.targets.size() == kCopyCount) {
+    if (!contains(plan.awaited, replica) || plan.targets.size() == kCopyCount ||
+        zone.is_suspended(volume, replica)) {
       return ChangeReason::kDropMember;
     }
     has_absent_member = true;
@@ -441,7 +445,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
         plan.targets, [&](const Replica* target) { return !contains(plan.members, *target); });
     plan.targets.erase(excluded.begin(), excluded.end());
   }
-  plan.change = choose_change(volume, plan);
+  plan.change = choose_change(zone, volume, plan);
   plan.new_copy_count = count_new_copies(zone, volume, plan);
 
   for (const Replica* member : plan.members) {

@@ -34,8 +34,6 @@ void add_options(CLI::App& program, ExperimentOptions& options) {
   add_positive_option("--servers-per-gateway", zone.servers_per_gateway, "Sets the gateway count");
   add_positive_option("--volumes-per-server", load.volumes_per_server, "Sets the volume count");
   add_positive_option("--volume-blocks", load.volume_blocks, "Blocks of 4 KiB in each volume");
-  program.add_option("--cold-blocks", load.cold_blocks,
-                     "Further blocks of the busiest fifth of the volumes, without requests");
   add_positive_option("--rate", load.requests_per_server, "Requests per second and server");
   program.add_option("--write-share", load.write_share)->check(CLI::Range(0.0, 1.0));
   program.add_option("--zipf", load.zipf_exponent, "Skew of the volumes' request rates");

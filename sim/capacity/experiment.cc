@@ -133,12 +133,6 @@ ExperimentResult run_experiment(const Scenario& scenario, const ExperimentOption
       redundancy,    members[options.seed % members.size()],
       options.share, world.get_time() + std::chrono::seconds(options.fault_seconds)};
   spdlog::info("fault {} starts with victim={}", scenario.name, context.victim);
-  double request_count = 0;
-  double degraded_request_count = 0;
-  load.set_observer([&](VolumeId volume, Duration /*arrival_time*/, Duration /*latency*/) {
-    ++request_count;
-    degraded_request_count += redundancy.get_copy_count(volume) < 3 ? 1 : 0;
-  });
   scenario.start_fault(context);
   run_seconds(options.fault_seconds);
   spdlog::info("fault {} ends", scenario.name);
@@ -160,8 +154,6 @@ ExperimentResult run_experiment(const Scenario& scenario, const ExperimentOption
   const std::size_t end = fault_end + options.heal_seconds;
   result.baseline_p99 = load.summarize_seconds(1, onset).p99;
   result.longest_request = load.summarize_seconds(onset, end).maximum;
-  result.p99 = load.summarize_seconds(onset, end).p99;
-  result.degraded_request_share = degraded_request_count / std::max(request_count, 1.0);
   result.fault_ratio =
       find_worst_ratio(load, onset + kOnsetSeconds, fault_end, result.baseline_p99);
   result.heal_ratio = find_worst_ratio(load, fault_end, end, result.baseline_p99);
@@ -181,19 +173,18 @@ ExperimentResult run_experiment(const Scenario& scenario, const ExperimentOption
 
 std::string format_result_header() {
   return "scenario             base_p99_ms longest_ms fault_x  heal_x below_three one_copy "
-         "healthy_dropped changes unhealed  probes   p99_ms exposed target";
+         "healthy_dropped changes unhealed  probes target";
 }
 
 std::string format_result(const Scenario& scenario, const ExperimentResult& result) {
   return fmt::format(
       "{:<20} {:>11.2f} {:>10.1f} {:>7.2f} {:>7.2f} {:>10.3f}% {:>8} {:>15} {:>7} "
-      "{:>8} {:>7} {:>8.1f} {:>6.1f}% {}",
+      "{:>8} {:>7} {}",
       scenario.name, to_milliseconds(result.baseline_p99), to_milliseconds(result.longest_request),
       result.fault_ratio, result.heal_ratio, 100 * result.degraded_share,
       result.redundancy.single_copy_count, result.healthy_dropped_count,
       result.redundancy.change_count, result.final_degraded_count,
       fmt::format("{:.0f}/{:.0f}", result.gateway_probe_rate, result.server_probe_rate),
-      to_milliseconds(result.p99), 100 * result.degraded_request_share,
       result.is_target_met ? "met" : "missed");
 }
 

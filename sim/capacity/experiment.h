@@ -26,10 +26,8 @@ struct ExperimentOptions {
 struct ExperimentResult {
   Duration baseline_p99{0};
   Duration longest_request{0};
-  Duration p99{0};                    // Of all requests from the onset on.
-  double degraded_request_share = 0;  // Of those, to volumes below three copies.
-  double fault_ratio = 0;             // The worst second's p99, from 2 s after the onset.
-  double heal_ratio = 0;              // The worst second's p99 after the end of the fault.
+  double fault_ratio = 0;  // The worst second's p99, from 2 s after the onset.
+  double heal_ratio = 0;   // The worst second's p99 after the end of the fault.
   RedundancyReport redundancy;
   double degraded_share = 0;              // Of the volume-seconds from the onset on.
   std::size_t healthy_dropped_count = 0;  // Servers that left a chain and had no fault.

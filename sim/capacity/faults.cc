@@ -11,7 +11,6 @@ constexpr double kCappedLinkShare = 0.75;
 constexpr double kOverloadFactor = 25;
 constexpr double kHotRequestsPerSecond = 50'000;
 constexpr Duration kFlappingInterval = 2s;
-constexpr int kProcessorSlowdown = 10;
 
 void schedule_end(FaultContext& context, Callback callback) {
   context.zone.get_world().get_loop().post(context.end_time, std::move(callback));
@@ -111,17 +110,6 @@ void steal_processors(FaultContext& context) {
     for (const NodeId server : context.zone.list_host_servers(host)) {
       pause_node(context, server, 9ms, host == hosts.front() ? 20ms : 31ms, true);
     }
-  }
-}
-
-// Each step of the host's servers takes longer, so they queue, and less load makes them faster.
-void slow_down_processors(FaultContext& context, NodeId host) {
-  for (const NodeId server : context.zone.list_host_servers(host)) {
-    ProcessorCosts& costs = context.zone.get_loop(server).get_costs();
-    for (Duration* cost : {&costs.iteration, &costs.message, &costs.kibibyte}) {
-      *cost *= kProcessorSlowdown;
-    }
-    schedule_end(context, [&costs, &context] { costs = context.zone.get_options().costs; });
   }
 }
 
@@ -266,8 +254,6 @@ std::span<const Scenario> list_scenarios() {
            crash_server(context, server);
          }
        })},
-      {"mass-slowdown", "A share of the hosts has processors that are ten times slower", kHeal,
-       apply_to_hosts(slow_down_processors)},
       {"mass-flap", "A share of the hosts is cut off for 2 of every 4 s", kHeal,
        apply_to_hosts([](FaultContext& context, NodeId host) {
          degrade_link(context, host);

@@ -38,10 +38,10 @@ OpenLoop::OpenLoop(CapacityZone& zone, const LoadOptions& options)
       random_(zone.get_world().get_random().draw_bits()),
       volumes_(std::size_t{options.volumes_per_server} * zone.get_options().server_count) {
   for (std::size_t index = 0; index < volumes_.size(); index += kMaxCreateCount) {
-    zone.execute_request(fmt::format(
-        "create_volume {{ name: 'v{0}-' size_bytes: {1} count: {2} request_id: {3} }}",
-        index / kMaxCreateCount, (options.volume_blocks + options.cold_blocks) * kBlockSize,
-        std::min(kMaxCreateCount, volumes_.size() - index), index + 1));
+    zone.execute_request(
+        fmt::format("create_volume {{ name: 'v{0}-' size_bytes: {1} count: {2} request_id: {3} }}",
+                    index / kMaxCreateCount, options.volume_blocks * kBlockSize,
+                    std::min(kMaxCreateCount, volumes_.size() - index), index + 1));
   }
   std::vector<double> weights(volumes_.size());
   double total_weight = 0;
@@ -77,27 +77,24 @@ void OpenLoop::fill_volume(Source& source, std::size_t index) {
   }
   Volume& volume = *source.volumes[index];
   const std::size_t number = &volume - volumes_.data();
-  const std::size_t block_count =
-      volume.blocks.size() + (number < volumes_.size() / 5 ? options_.cold_blocks : 0);
   Gateway& gateway = *zone_.get_node(volume.gateway).gateway;
   proto::ClientIdentity identity;
   identity.set_program(fmt::format("guest {}", number));
   identity.set_process(identity.program());
-  gateway.find_volume(
-      fmt::format("v{}-{}", number / kMaxCreateCount, number % kMaxCreateCount), identity,
-      [&, this, index, identity, block_count](const Result<proto::VolumeSpec>& spec) {
-        if (!spec) {
-          fill_volume(source, index);
-          return;
-        }
-        volume.id = spec->id();
-        volume.attachment = gateway.attach_volume(volume.id, identity);
-        volume.attachment->write(0, make_blocks(volume.id, 0, block_count),
-                                 [this, &source, index](const IoResult&) {
-                                   --pending_count_;
-                                   fill_volume(source, index + kFillConcurrency);
-                                 });
-      });
+  gateway.find_volume(fmt::format("v{}-{}", number / kMaxCreateCount, number % kMaxCreateCount),
+                      identity, [&, this, index, identity](const Result<proto::VolumeSpec>& spec) {
+                        if (!spec) {
+                          fill_volume(source, index);
+                          return;
+                        }
+                        volume.id = spec->id();
+                        volume.attachment = gateway.attach_volume(volume.id, identity);
+                        volume.attachment->write(0, make_blocks(volume.id, 0, volume.blocks.size()),
+                                                 [this, &source, index](const IoResult&) {
+                                                   --pending_count_;
+                                                   fill_volume(source, index + kFillConcurrency);
+                                                 });
+                      });
 }
 
 void OpenLoop::start_arrivals() {

@@ -12,8 +12,6 @@ namespace catena::sim {
 struct LoadOptions {
   std::uint32_t volumes_per_server = 67;
   std::uint32_t volume_blocks = 16;
-  // Further blocks of the busiest fifth of the volumes, which only a new copy has to transfer.
-  std::uint32_t cold_blocks = 0;
   double requests_per_server = 640;  // Per second. With `write_share` it is the zone's peak load.
   double write_share = 0.7;
   double zipf_exponent = 0.8;  // Of the volumes' request rates.

@@ -27,9 +27,6 @@ class RedundancyMonitor {
   // Returns the members of the volume's committed chain, head first.
   [[nodiscard]] std::vector<NodeId> list_members(VolumeId volume) const;
   [[nodiscard]] std::uint64_t get_degraded_count() const { return degraded_count_; }
-  [[nodiscard]] std::size_t get_copy_count(VolumeId volume) const {
-    return chains_.at(volume).copy_count;
-  }
   const RedundancyReport& get_report();
   void reset_report();
 

@@ -112,13 +112,6 @@ std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const Co
     return fmt::format("a former copy is deleted once {} has verified its blocks",
                        zone.get_server(plan.verification->server).view.id);
   }
-  if (!plan.awaited.empty() && zone.is_suspended(*volume, *plan.awaited.front())) {
-    const Replica& replica = *plan.awaited.front();
-    return fmt::format(
-        "{} is slow and has left this busy chain; it rejoins once it is fast, or in {}",
-        zone.get_server(replica.server).view.id,
-        format_duration(std::chrono::ceil<std::chrono::seconds>(replica.suspension_end - now)));
-  }
   if (!plan.awaited.empty()) {
     return explain_second_copy(zone, hold_down, *volume, plan, now) +
            explain_hold_down(hold_down, zone.get_server(plan.awaited.front()->server), now);

@@ -167,7 +167,6 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
       estimate.hold_down_end =
           std::max(estimate.hold_down_end, hold_down_.get_replacement_time(server));
     }
-    estimate.hold_down_end = std::max(estimate.hold_down_end, replica->suspension_end);
   }
   if (maintenance_count > 0) {
     estimate.maintenance_volumes.push_back(volume.id);

@@ -9,10 +9,9 @@
 
 namespace catena::recovery {
 
-// Takes the busiest volumes off servers that are much slower than the others, but not slow enough,
+// Moves the busiest volumes off servers that are much slower than the others, but not slow enough,
 // or too many, to leave their chains. A few volumes carry much of a server's load, and they are the
-// ones that fall behind. A volume moves if its copy is quick, and otherwise runs on its two other
-// copies for a while (journal/design/load-relief.md).
+// ones that fall behind (journal/design/load-relief.md).
 class LoadRelief {
  public:
   LoadRelief(Zone& zone, Placement& placement, MoveTable& moves)
@@ -21,7 +20,7 @@ class LoadRelief {
   void set_load_source(VolumeLoadSource source) { get_load_ = std::move(source); }
   // `latency` is that of one write's step from `server` to its successor.
   void add_latency_sample(ServerIndex server, Duration latency);
-  // Call it after each `interval`. Suspensions need no copy, so they also start in an outage.
+  // Call it after each `interval`.
   void update_servers(Duration interval);
   void relieve_servers();
 
@@ -34,14 +33,6 @@ class LoadRelief {
     Duration slow_duration{};
   };
 
-  using Candidates = std::vector<std::pair<double, VolumeId>>;
-
-  [[nodiscard]] bool needs_relief(const Server& server) const;
-  // Returns the busy volumes of `server` with their request rates, the busiest first.
-  [[nodiscard]] Candidates list_candidates(const Server& server) const;
-  [[nodiscard]] bool is_copy_worthwhile(const Volume& volume, ServerIndex server) const;
-  void start_suspensions();
-  void end_suspensions();
   void relieve_server(const Server& server);
   void move_replica(Volume& volume, const Server& source);
 
@@ -50,7 +41,6 @@ class LoadRelief {
   MoveTable& moves_;
   VolumeLoadSource get_load_;
   std::vector<ServerLatency> servers_;
-  absl::btree_map<VolumeId, ServerIndex> suspensions_;
   Duration typical_latency_{};  // 0 if too few servers have a latency.
 };
 

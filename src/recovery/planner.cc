@@ -125,7 +125,7 @@ void sort_by_remaining_bytes(const Volume& volume, ReplicaList& replicas) {
 
 ReplicaList choose_targets(const Zone& zone, const Volume& volume) {
   ReplicaList targets = select_replicas(volume, [&](const Replica& replica) {
-    if (zone.is_leaving(replica) || zone.is_suspended(volume, replica)) {
+    if (zone.is_leaving(replica)) {
       return false;
     }
     if (!replica.is_member()) {
@@ -148,7 +148,7 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
       return false;
     }
     return !server.is_overdue &&
-           (!server.view.is_reachable || zone.is_suspended(volume, replica) ||
+           (!server.view.is_reachable ||
             (is_retained && server.view.is_held_down && !server.is_overdue_while_held_down));
   });
 }
@@ -209,9 +209,7 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumeP
     return std::tuple(successor != nullptr && volume.is_full(*successor), replica);
   });
   for (const Replica* replica : leaving) {
-    if (full_count < (zone.is_suspended(volume, *replica)
-                          ? kMinMemberCount
-                          : count_required_copies(*replica, plan))) {
+    if (full_count < count_required_copies(*replica, plan)) {
       members.push_back(replica);
       ++full_count;
     }
@@ -231,8 +229,7 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumeP
   return members;
 }
 
-std::optional<ChangeReason> choose_change(const Zone& zone, const Volume& volume,
-                                          const VolumePlan& plan) {
+std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan& plan) {
   if (plan.members.size() < kMinMemberCount) {
     return std::nullopt;
   }
@@ -244,8 +241,7 @@ std::optional<ChangeReason> choose_change(const Zone& zone, const Volume& volume
     if (!replica.is_member() || contains(plan.members, replica)) {
       continue;
     }
-    if (!contains(plan.awaited, replica) || plan.targets.size() == kCopyCount ||
-        zone.is_suspended(volume, replica)) {
+    if (!contains(plan.awaited, replica) || plan.targets.size() == kCopyCount) {
       return ChangeReason::kDropMember;
     }
     has_absent_member = true;
@@ -445,7 +441,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
         plan.targets, [&](const Replica* target) { return !contains(plan.members, *target); });
     plan.targets.erase(excluded.begin(), excluded.end());
   }
-  plan.change = choose_change(zone, volume, plan);
+  plan.change = choose_change(volume, plan);
   plan.new_copy_count = count_new_copies(zone, volume, plan);
 
   for (const Replica* member : plan.members) {

@@ -132,7 +132,6 @@ struct Replica {
   bool has_status = false;
   std::uint64_t disk_id = 0;
   TimePoint exclusion_end;  // Until then its deletion is pending, or its copy has kept failing.
-  TimePoint suspension_end = TimePoint::min();  // See Zone::is_suspended.
   std::optional<RejoinTimes> rejoin_times;
   std::uint64_t inbound_bytes = 0;  // Its share of Server::inbound_bytes.
   std::uint64_t missed_bytes = 0;   // Its share of Server::missed_bytes.
@@ -316,12 +315,6 @@ class Zone {
   }
   [[nodiscard]] bool is_leaving(const Replica& replica) const {
     return servers_[replica.server].view.is_draining || replica.move;
-  }
-  // Whether `replica` stays out of the chain because its server is slow. It catches up later.
-  [[nodiscard]] bool is_suspended(const Volume& volume, const Replica& replica) const {
-    return now < replica.suspension_end &&
-           volume.copy_count >=
-               kMinMemberCount + (volume.is_full(replica) && is_present(replica) ? 1 : 0);
   }
   // Returns the largest size that the replica of `volume` on `server` can reach above the floor.
   [[nodiscard]] std::uint64_t get_usable_space(const Volume& volume, ServerIndex server,

@@ -100,66 +100,6 @@ TEST_F(LoadReliefTest, CopiesNothingDuringACorrelatedFault) {
   EXPECT_TRUE(has_busy_volume(slow_server_));
 }
 
-// The copy of the busy volume takes five minutes.
-class SuspensionTest : public LoadReliefTest {
- protected:
-  SuspensionTest() {
-    set_copy_duration(5min);
-    latencies_[slow_server_] = 50ms;
-    run_for(10s);
-  }
-
-  void set_copy_duration(std::chrono::seconds duration) {
-    simulation_.set_settings(
-        {.server_bandwidth = simulation_.get_volume_bytes(kBusyVolume) / duration.count()});
-  }
-  std::uint64_t count_degraded_volumes() {
-    const RecoveryStatus status = simulation_.get_scheduler().get_status();
-    return status.volume_count - status.volume_counts_by_copies[kCopyCount];
-  }
-};
-
-TEST_F(SuspensionTest, SlowServerLeavesOnlyItsBusyChainAndRejoinsWhenItIsFast) {
-  run_for(1min);
-  EXPECT_FALSE(has_busy_volume(slow_server_));
-  EXPECT_EQ(count_degraded_volumes(), 1);
-  latencies_.clear();
-  run_for(1min);
-  EXPECT_TRUE(has_busy_volume(slow_server_));
-  EXPECT_EQ(count_degraded_volumes(), 0);
-  EXPECT_EQ(count_copies(), 0);
-}
-
-TEST_F(SuspensionTest, LastingSlownessEndsInAMove) {
-  run_for(15min);
-  EXPECT_FALSE(has_busy_volume(slow_server_));
-  EXPECT_EQ(count_degraded_volumes(), 0);
-  EXPECT_EQ(count_copies(), 1);
-}
-
-TEST_F(SuspensionTest, SlowServerRejoinsAfterTheReplaceDelayIfNoMoveHasStarted) {
-  set_copy_duration(1h);
-  run_for(9min);
-  EXPECT_FALSE(has_busy_volume(slow_server_));
-  run_for(3min);
-  EXPECT_TRUE(has_busy_volume(slow_server_));
-}
-
-TEST_F(SuspensionTest, SlowServerRejoinsWhenAnotherCopyFails) {
-  ASSERT_FALSE(has_busy_volume(slow_server_));
-  simulation_.stop_servers(std::vector{simulation_.list_members(kBusyVolume).front()});
-  run_for(5s);
-  EXPECT_TRUE(has_busy_volume(slow_server_));
-}
-
-TEST_F(SuspensionTest, AtMostOnePercentOfTheVolumesLoseACopy) {
-  for (std::size_t index = 0; index < FlowOptions().server_count; index += 3) {
-    latencies_[index] = 500ms;
-  }
-  run_for(30s);
-  EXPECT_EQ(count_degraded_volumes(), simulation_.get_scheduler().get_status().volume_count / 100);
-}
-
 TEST_F(LoadReliefTest, WaitsForAsLongAsTheCopyWouldTake) {
   simulation_.set_settings({.server_bandwidth = simulation_.get_volume_bytes(kBusyVolume) / 60});
   latencies_[slow_server_] = 50ms;

@@ -55,7 +55,8 @@ store waits like that between the steps of its background work. Using epoll only
 | `bench/one_volume.py`: one volume, thousands of 4 KiB writes/s | 128, 137, 126 | 123, 120, 120 |
 | One server | 105, 125, 107 | 119, 99, 95 |
 
-The fourth row may be a loss of 6%. A profile of that load explains only 0.5%, for a byte queue that releases its segment list whenever it is empty.
+The fourth row may be a loss of 6%. A profile of that load explains only 0.5%, for a byte queue that releases its segment list whenever it is empty. In ten pairs of clusters that ran
+that load at the same time, a write cost the servers 30.2 µs before and 30.8 µs after, each with a standard deviation of 1.4 to 2.2.
 
 **Deferrable timers** run at the first wake-up within a window, and cause one only at its end. A timer that detects failures must not use one. The simulator runs them at the end of the window.
 

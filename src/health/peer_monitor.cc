@@ -229,8 +229,9 @@ Duration PeerMonitor::get_due_time(const Peer& peer, Duration now) const {
   // A pause of this process between two ticks adds to the wait, so it must be a small part of it.
   if (peer.probe_start && !is_silent(peer, now)) {
     const Duration time = std::max(last_tick_time_, *peer.probe_start);
-    due_time = std::min(
-        due_time, time + std::max(get_tick_interval(), (time - *peer.probe_start) / kTicksPerWait));
+    const Duration min_interval = peer.is_connecting ? tolerance_ : get_tick_interval();
+    due_time = std::min(due_time,
+                        time + std::max(min_interval, (time - *peer.probe_start) / kTicksPerWait));
   }
   return due_time;
 }
@@ -353,11 +354,13 @@ void PeerMonitor::update_reference(Duration now) {
   reference_round_trip_ = round_trips.size() > 1 ? find_median(round_trips) : 0ns;
 }
 
+Duration PeerMonitor::get_allowance(const Peer& peer) const {
+  return std::max(kRoundTripFactor * reference_round_trip_, tolerance_ / kMinAllowanceDivisor) +
+         (peer.is_connecting ? kConnectionAllowance * tolerance_ : 0ns);
+}
+
 Duration PeerMonitor::get_excess_wait(const Peer& peer, Duration now) const {
-  const Duration allowance =
-      std::max(kRoundTripFactor * reference_round_trip_, tolerance_ / kMinAllowanceDivisor) +
-      (peer.is_connecting ? kConnectionAllowance * tolerance_ : 0ns);
-  return std::max<Duration>(now - peer.probe_start.value_or(now) - allowance, 0ns);
+  return std::max<Duration>(now - peer.probe_start.value_or(now) - get_allowance(peer), 0ns);
 }
 
 // Only a single wait can exceed kMaxPastLag.
@@ -372,17 +375,18 @@ Duration PeerMonitor::get_report_time(Duration now) const {
   for (const auto& [server, peer] : peers_) {
     const Duration lag = get_lag(peer, now);
     lagging_count += static_cast<int>(lag >= tolerance_ / kTicksPerTolerance || peer.is_closed);
-    // The lag of such a peer starts again with each attempt to connect, which is no change.
-    if (peer.is_closed && is_silent(peer, now)) {
+    const bool was_tolerated = peer.reported_lag < tolerance_;
+    // The lag of a closed peer starts again with each attempt to connect, which is no change.
+    if (peer.is_closed && (!was_tolerated || is_silent(peer, now))) {
       continue;
     }
-    const bool was_tolerated = peer.reported_lag < tolerance_;
     const Duration next_lag = std::clamp(peer.reported_lag * 3 / 2, tolerance_ / 2,
                                          was_tolerated ? tolerance_ : Duration::max());
     if (lag >= next_lag || (lag < tolerance_ && !was_tolerated)) {
       change_time = now;
     } else if (peer.probe_start) {
-      change_time = std::min(change_time, now + next_lag - lag);
+      const Duration growth_start = std::max(now, *peer.probe_start + get_allowance(peer));
+      change_time = std::min(change_time, growth_start + next_lag - lag);
     }
   }
   // In a large fault every observer has many such peers, and the leader must not be flooded.

@@ -89,6 +89,7 @@ class PeerMonitor {
   void finish_probe(Peer& peer, Duration now);
   void update_reference(Duration now);
   [[nodiscard]] bool is_silent(const Peer& peer, Duration now) const;
+  [[nodiscard]] Duration get_allowance(const Peer& peer) const;
   [[nodiscard]] Duration get_excess_wait(const Peer& peer, Duration now) const;
   [[nodiscard]] Duration get_lag(const Peer& peer, Duration now) const;
   // Returns the earliest time at which a report can be due unless a message arrives.

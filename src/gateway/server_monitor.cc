@@ -15,6 +15,10 @@ constexpr Duration kSilenceTimeout = 1s;
 // A slow zone has longer ticks, and so fewer probes, although more of its requests are late.
 constexpr int kTicksPerRound = 2;
 constexpr double kRoundBurst = 16;
+// A round costs about as much as four requests. In an overload every request is late, and more
+// rounds than these would prolong it. The burst is what finds a sudden fault.
+constexpr double kRequestsPerRound = 50;
+constexpr double kMinRoundsPerSecond = 10;
 constexpr Duration kRepeatInterval = 1s;
 // An answer after this fraction of the tolerance starts a round, once in kSampleSize requests.
 constexpr int kLateAnswerDivisor = 8;
@@ -28,8 +32,9 @@ constexpr std::uint64_t kSampleSize = 200;  // The fewest requests of a window.
 constexpr std::size_t kMinWindowCount = 3;
 constexpr std::size_t kMaxWindowCount = 15;
 
-double get_round_rate(const PeerMonitor& peers) {
-  return 1 / to_seconds(kTicksPerRound * peers.get_tick_interval());
+double get_round_rate(const PeerMonitor& peers, double request_rate) {
+  return std::min(1 / to_seconds(kTicksPerRound * peers.get_tick_interval()),
+                  std::max(request_rate / kRequestsPerRound, kMinRoundsPerSecond));
 }
 
 }  // namespace
@@ -42,7 +47,7 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor:
                report.set_usual_latency_ns(get_usual_latency().count());
                reporter(std::move(report));
              }),
-      round_tokens_(get_round_rate(peers_), kRoundBurst, loop.get_time()),
+      round_tokens_(get_round_rate(peers_, 0), kRoundBurst, loop.get_time()),
       policy_time_(loop.get_time()),
       window_start_(loop.get_time()) {
   round_tokens_.fill();
@@ -51,7 +56,7 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor:
 void ServerMonitor::set_policy(const proto::HealthPolicy& policy) {
   peers_.set_policy(policy);
   policy_time_ = loop_.get_time();
-  round_tokens_.set_rate(get_round_rate(peers_), kRoundBurst, policy_time_);
+  round_tokens_.set_rate(get_round_rate(peers_, request_rate_), kRoundBurst, policy_time_);
   slow_servers_.clear();
   for (const std::uint32_t server : policy.slow_servers()) {
     slow_servers_.push_back(NodeId{server});
@@ -77,6 +82,7 @@ void ServerMonitor::record_answer(const proto::Volume& volume, Duration latency)
   if (window_latencies_.size() > kMaxWindowCount) {
     window_latencies_.pop_front();
   }
+  request_rate_ = static_cast<double>(window_request_count_) / to_seconds(now - window_start_);
   window_start_ = now;
   window_request_count_ = 0;
   window_latency_ = 0ns;

@@ -64,6 +64,7 @@ class ServerMonitor {
 
   TimePoint window_start_;
   std::uint64_t window_request_count_ = 0;
+  double request_rate_ = 0;                // Of the previous window.
   Duration window_latency_{};              // The longest.
   std::deque<Duration> window_latencies_;  // Of the consecutive earlier windows.
 };

@@ -16,6 +16,8 @@ constexpr std::uint64_t kMaxCreditDemand = 1U << 15U;
 constexpr std::uint64_t kMaxDelayedBlockCount = 32;
 // Credit that runs low twice within this time is doubled. Idle credit is released after as long.
 constexpr Duration kCreditGrowthInterval = 1s;
+// A slower writer would soon release the credit again, which costs more messages than it has saved.
+constexpr Duration kMaxGrowthIntervalPerBlock = 250ms;
 
 struct AppendHeader {
   Progress progress;
@@ -241,7 +243,9 @@ void Replicator::grow_credit_window() {
     return;
   }
   const TimePoint now = context_.loop.get_time();
-  if (std::exchange(low_credit_time_, now) > now - kCreditGrowthInterval && may_allocate() &&
+  const Duration interval = std::min<Duration>(
+      kMaxGrowthIntervalPerBlock * static_cast<std::int64_t>(window), kCreditGrowthInterval);
+  if (std::exchange(low_credit_time_, now) > now - interval && may_allocate() &&
       !context_.ledger.is_credit_scarce()) {
     count_probe("chain.credit_window_grown");
     credit_demand_ =

@@ -74,6 +74,16 @@ TEST_F(CommitDelayTest, SteadyWriterOutgrowsTheStandingCredit) {
   EXPECT_EQ(count_uncommitted_blocks(kHead), 3);
 }
 
+TEST_F(CommitDelayTest, SlowWriterKeepsTheStandingCredit) {
+  get_world().run_for(3s);  // Releases the credit of the large write.
+  const std::uint64_t release_count = get_probe_counts()["chain.credit_released"];
+  for (const Duration pause : {500ms, 2000ms, 500ms, 2000ms}) {
+    write_through_tail('b');
+    get_world().run_for(pause);
+  }
+  EXPECT_EQ(get_probe_counts()["chain.credit_released"], release_count);
+}
+
 TEST_F(CommitDelayTest, TimelyRequestsStartNoTicks) {
   const std::uint64_t overdue_count = get_probe_counts()["chain.wait_overdue"];
   for (int count = 0; count < 20; ++count) {

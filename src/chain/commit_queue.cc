@@ -8,7 +8,8 @@
 namespace catena {
 namespace {
 
-// Batches that are due within this time are sent together, so that they share one wake-up.
+// Batches that are due within this time are sent together, if possible in a wake-up that has
+// another cause.
 constexpr Duration kTimerSlack = 25ms;
 
 }  // namespace
@@ -45,7 +46,8 @@ void CommitQueue::send_batch(NodeId peer, const Batch& batch) {
 void CommitQueue::start_timer(TimePoint deadline) {
   if (deadline < timer_deadline_) {
     timer_deadline_ = deadline;
-    timer_.start(deadline - loop_.get_time(), [this] { send_due_batches(); });
+    const Duration delay = deadline - loop_.get_time();
+    timer_.start_deferrable(delay - kTimerSlack, delay, [this] { send_due_batches(); });
   }
 }
 

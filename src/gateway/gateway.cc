@@ -621,7 +621,8 @@ void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
 
 void Gateway::start_progress_timer() {
   if (!progress_timer_.is_running() && !busy_volumes_.empty()) {
-    progress_timer_.start(monitor_.get_peers().get_tick_interval(), [this] { check_progress(); });
+    const Duration interval = monitor_.get_peers().get_tick_interval();
+    progress_timer_.start_deferrable(interval * 2 / 3, interval, [this] { check_progress(); });
   }
 }
 

@@ -21,6 +21,6 @@ A write also waited for a sibling's large one whose payload had not been sent ye
 offsets on purpose.
 
 **Cost.** While one connection of a client is backlogged with writes, the others' writes, and the requests behind them, wait for
-it. Writes that reach two paused connections within 10 ms have no order. Behind a proxy, a write that is abandoned and not resent could then follow a new connection's first ([fixed since](abandoned-write-in-a-proxy.md)).
+it. Writes that reach two paused connections within 10 ms have no order. Behind a proxy, a write that is abandoned and not resent can now follow a new connection's first ([open](abandoned-write-in-a-proxy.md)).
 
 **Tests.** `test_abandoned_write_follows_write_of_open_connection.py`.

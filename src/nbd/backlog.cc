@@ -23,13 +23,6 @@ std::uint64_t get_received_position(const Stream& stream) {
 
 }  // namespace
 
-void add_overtaken_range(IntervalSet& ranges, Interval range) {
-  ranges.add(range);
-  if (ranges.get_intervals().size() > kMaxOvertakenRangeCount) {
-    ranges.add({0, kMaxVolumeSize});
-  }
-}
-
 void Backlog::handle_input_processed(bool is_parsed) {
   if (is_parsed) {
     parsed_position_ = get_received_position(stream_);
@@ -68,11 +61,6 @@ void Backlog::record_arrivals(std::uint64_t number) {
   }
 }
 
-std::uint64_t Backlog::get_recorded_bytes() const {
-  const std::uint64_t end = arrivals_.empty() ? 0 : arrivals_.back().end;
-  return end - std::min(end, get_read_position());
-}
-
 std::optional<std::uint64_t> Backlog::find_arrival_number() const {
   const auto arrival = std::ranges::lower_bound(arrivals_, get_read_position(), {}, &Arrival::end);
   return arrival == arrivals_.end() ? std::nullopt : std::optional(arrival->number);
@@ -99,14 +87,18 @@ bool Backlog::check_position(std::uint64_t& end, const IntervalSet& ranges) {
   if (end > parsed_position_ && (has_only_reads || !stream_.is_paused() || end == UINT64_MAX)) {
     end = std::min(end, measure_end());
   }
-  if (end > parsed_position_ && is_output_blocked_for(kBlockedOutputTimeout)) {
+  if (end > parsed_position_ && stream_.is_paused() && stream_.is_send_blocked() &&
+      loop_.get_time() - progress_time_ >= kBlockedOutputTimeout) {
     count_probe("nbd.backlog_overtaken");
     if (overtaken_end_ <= parsed_position_) {
       overtaken_ranges_ = {};
     }
     overtaken_end_ = std::max(overtaken_end_, end);
     for (const Interval range : ranges.get_intervals()) {
-      add_overtaken_range(overtaken_ranges_, range);
+      overtaken_ranges_.add(range);
+    }
+    if (overtaken_ranges_.get_intervals().size() > kMaxOvertakenRangeCount) {
+      overtaken_ranges_.add({0, kMaxVolumeSize});
     }
     return true;
   }

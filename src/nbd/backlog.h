@@ -11,9 +11,6 @@
 
 namespace catena::nbd {
 
-// Adds `range` to `ranges`, or the whole volume if they would need too much memory.
-void add_overtaken_range(IntervalSet& ranges, Interval range);
-
 // The requests that a local client has sent on one connection and the gateway has not started. The
 // client may have abandoned them without any sign. A position counts the bytes of the socket.
 class Backlog {
@@ -28,11 +25,6 @@ class Backlog {
 
   // A result of false is certain, except for input that has arrived in this iteration of the loop.
   [[nodiscard]] bool may_have_requests() const { return may_have_requests_; }
-  // Returns whether the connection is paused, and its client has read no reply for `duration`.
-  [[nodiscard]] bool is_output_blocked_for(Duration duration) const {
-    return stream_.is_paused() && stream_.is_send_blocked() &&
-           loop_.get_time() - progress_time_ >= duration;
-  }
   // Returns the position after the last byte that the client has sent, or a higher one.
   std::uint64_t measure_end();
 
@@ -41,8 +33,6 @@ class Backlog {
 
   // Gives `number`, which must exceed all earlier ones, to the bytes that have none.
   void record_arrivals(std::uint64_t number);
-  // Returns how many bytes have a number and have not been read.
-  [[nodiscard]] std::uint64_t get_recorded_bytes() const;
   // Returns the number of the request whose header was read last, if it has one.
   std::optional<std::uint64_t> find_arrival_number() const;
   // Returns the position after the bytes with a number below `number`.

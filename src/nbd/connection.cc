@@ -21,8 +21,6 @@ constexpr std::size_t kMaxBlockStatusBytes = 512 * kKiB;
 
 // How long a client that has left, and whose requests have stalled, delays the start of another.
 constexpr Duration kPredecessorTimeout = 10s;
-// A client with one thread reads no replies while it waits for another connection's handshake.
-constexpr Duration kMarkedBacklogOutputTimeout = 1s;
 constexpr std::size_t kMaxReadAheadBytes = 64 * kKiB;
 // Of replies that were held, and so have no reserved memory.
 constexpr std::size_t kMaxUnreservedReplyBytes = 64 * kKiB;
@@ -120,7 +118,6 @@ void Connection::start() {
   if (std::exchange(has_started_, true) || phase_ != Phase::kServing) {
     return;
   }
-  overtake_marked_backlogs({});  // A mark that a later connection sets does not concern this one.
   is_paused_ = false;
   stream_.resume_reading();
   if (backlog_ != nullptr) {
@@ -157,10 +154,6 @@ bool Connection::may_pass_session_to(const Connection& later) {
 }
 
 bool Connection::must_precede(const Connection& later) {
-  if (marked_backlog_timer_.is_running() && later.is_sibling(*this) &&
-      !backlog_->is_output_blocked_for(kMarkedBacklogOutputTimeout)) {
-    return true;
-  }
   if (phase_ == Phase::kServing && is_paused_ && stream_.is_send_blocked()) {
     return false;  // Only its client can end that.
   }

@@ -44,8 +44,8 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   [[nodiscard]] bool may_pass_session_to(const Connection& later);
   // Returns whether `later` may not start yet.
   [[nodiscard]] bool must_precede(const Connection& later);
-  // Makes the handshake of `successor` wait for the requests that its client has sent here,
-  // including those in a proxy. The client may have abandoned them without any sign.
+  // Makes the writes of `successor` wait for the requests that its client has sent here. A TCP
+  // client may have abandoned them without any sign, because its FIN waits behind them or was lost.
   void mark_backlog(Connection& successor);
   // See StalledClientDetector.
   bool check_stalled();
@@ -89,9 +89,9 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool check_write_order(const Request& request);
   // Returns false, and pauses the connection, while the write pending_request_ may not start.
   bool check_predecessors();
-  // A connection does not wait for the marked backlog of a sibling whose replies are not read. A
-  // write of `range` in such a backlog may be older or newer, so it closes that sibling.
-  void overtake_marked_backlogs(Interval range);
+  // Returns whether no earlier sibling has a marked backlog. Only replies wait for that, because
+  // its writes may as well be later ones.
+  bool check_proxy_backlogs();
   // Returns whether the writes that reached the siblings before pending_request_ have started.
   bool check_earlier_writes();
   // Returns whether `other` is a sibling that may have unread writes.
@@ -107,9 +107,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // Returns whether `other` reads requests for the same session.
   [[nodiscard]] bool is_sibling(const Connection& other) const;
   // Returns whether a proxy may still hold writes from before the last mark_backlog.
-  [[nodiscard]] bool has_marked_backlog() const;
-  // The timer runs until the marked backlog has ended, and starts the connections that wait for it.
-  void start_marked_backlog_timer();
+  bool has_marked_backlog();
   // The client may have sent a write again because its original waits on a sibling. Once answered,
   // it may overwrite the range, so the reply waits until the original has started.
   void release_write_replies();
@@ -165,9 +163,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   std::uint64_t backlog_end_ = 0;        // A value of transferred_bytes_.
   std::shared_ptr<Backlog> backlog_;     // Null after Phase::kServing.
   bool may_write_ = false;
-  bool has_passed_marked_backlogs_ = false;
-  Timer marked_backlog_timer_{loop_};
-  IntervalSet overtaken_marked_ranges_;
+  bool has_passed_proxy_backlogs_ = false;
   Timer predecessor_timer_;
   bool is_write_ordered_ = false;  // pending_request_ has passed check_earlier_writes.
   Timer arrival_timer_{loop_};

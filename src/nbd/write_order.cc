@@ -15,8 +15,6 @@ namespace {
 constexpr std::uint64_t kMaxProxyBacklogBytes = 16 * kMiB;
 // After backpressure, a proxy needs a round trip to refill an empty socket.
 constexpr Duration kRefillDelay = 200ms;
-// An incomplete request shows that more follows, unless the client itself has stopped.
-constexpr Duration kPartialRequestRefillDelay = 10s;
 constexpr Duration kHeldReplyCheckInterval = 1ms;
 // Two connections that both stopped reading at this count would wait for each other.
 constexpr std::size_t kMaxHeldReplyCount = 2048;
@@ -45,49 +43,23 @@ void Connection::mark_backlog(Connection& successor) {
     return;
   }
   backlog_->record_arrivals(take_arrival_number());
-  backlog_end_ = transferred_bytes_ + backlog_->get_recorded_bytes() + kMaxProxyBacklogBytes;
-  start_marked_backlog_timer();
+  if (may_write_) {
+    backlog_end_ = transferred_bytes_ + kMaxProxyBacklogBytes;
+    has_marked_backlog();
+  }
 }
 
-void Connection::start_marked_backlog_timer() {
-  if (has_marked_backlog()) {
-    marked_backlog_timer_.start(kPredecessorCheckInterval, [this] {
-      start_marked_backlog_timer();
-      handler_.start_waiting_connections(volume_.id());
-    });
-  } else {
+bool Connection::has_marked_backlog() {
+  const bool has_unread_input =
+      is_paused_ || loop_.get_time() < resume_time_ + kRefillDelay || poll_socket(POLLIN);
+  if (!has_unread_input || stream_.is_send_blocked()) {
     backlog_end_ = 0;
-    overtaken_marked_ranges_ = {};
-    marked_backlog_timer_.cancel();
   }
-}
-
-bool Connection::has_marked_backlog() const {
-  const Duration refill_delay =
-      pending_request_ || stream_.get_input_size() > 0 ? kPartialRequestRefillDelay : kRefillDelay;
-  return backlog_ != nullptr && transferred_bytes_ < backlog_end_ &&
-         (is_paused_ || loop_.get_time() < resume_time_ + refill_delay || poll_socket(POLLIN));
-}
-
-void Connection::overtake_marked_backlogs(Interval range) {
-  if (has_passed_marked_backlogs_) {
-    return;
-  }
-  has_passed_marked_backlogs_ = true;
-  for (const auto& earlier : handler_.get_connections(volume_.id())) {
-    if (earlier.get() == this) {
-      break;
-    }
-    if (earlier->marked_backlog_timer_.is_running() && is_sibling(*earlier)) {
-      has_passed_marked_backlogs_ = false;
-      add_overtaken_range(earlier->overtaken_marked_ranges_, range);
-    }
-  }
+  return transferred_bytes_ < backlog_end_;
 }
 
 bool Connection::check_write_order(const Request& request) {
-  const Interval range = get_range(request);
-  if (backlog_->is_overtaken(range) || overtaken_marked_ranges_.overlaps(range)) {
+  if (backlog_->is_overtaken(get_range(request))) {
     if (handler_.has_log_budget()) {
       spdlog::warn(
           "closing a connection to volume {}: while its client did not read its replies, "
@@ -97,7 +69,6 @@ bool Connection::check_write_order(const Request& request) {
     close_stream();
     return false;
   }
-  overtake_marked_backlogs(range);
   return true;
 }
 
@@ -125,6 +96,19 @@ void Connection::wake_waiting_siblings() {
       other->wait_for_predecessors(0ns);
     }
   }
+}
+
+bool Connection::check_proxy_backlogs() {
+  if (!has_passed_proxy_backlogs_) {
+    const auto& connections = handler_.get_connections(volume_.id());
+    has_passed_proxy_backlogs_ = std::ranges::none_of(
+        connections.begin(),
+        std::ranges::find(connections, this, &std::unique_ptr<Connection>::get),
+        [this](const auto& earlier) {
+          return is_sibling(*earlier) && earlier->has_marked_backlog();
+        });
+  }
+  return has_passed_proxy_backlogs_;
 }
 
 // One that has not started may wait for this connection.
@@ -204,7 +188,7 @@ void Connection::release_write_replies() {
         }
       }
     }
-    if (reply_barrier_.check_passed()) {
+    if (reply_barrier_.check_passed() && check_proxy_backlogs()) {
       send_held_replies(barrier_reply_count_);
     } else {
       count_probe("nbd.write_reply_held");

@@ -5,6 +5,8 @@
 #include "config/api/admin_volumes.h"
 #include "config/chains/attachments.h"
 #include "config/chains/volume_closure.h"
+#include "config/snapshots/snapshot_catalog.h"
+#include "recovery/types.h"
 
 namespace catena::config {
 namespace {
@@ -62,7 +64,8 @@ Status ClientGuard::check_volume(VolumeId id) const {
 }
 
 void ClientGuard::close_volume(VolumeId id) {
-  if (find_live_volume(id) != nullptr && check_volume(id)) {
+  const VolumeState* volume = find_live_volume(id);
+  if (volume != nullptr && check_volume(id) && check_reopening(*volume)) {
     context_.chains.close_volume(id);
   } else {
     context_.chains.reopen_volume(id);
@@ -72,7 +75,10 @@ void ClientGuard::close_volume(VolumeId id) {
 Result<bool> ClientGuard::check_closed_volume(VolumeId id) {
   CATENA_RETURN_IF_ERROR(check_volume(id));
   const VolumeState* volume = find_live_volume(id);
-  const Status status = volume == nullptr ? Status() : check_closure(context_.zone.chains, *volume);
+  Status status = volume == nullptr ? Status() : check_reopening(*volume);
+  if (volume != nullptr && status) {
+    status = check_closure(context_.zone.chains, *volume);
+  }
   const TimePoint now = context_.zone.get_time();
   // The leader seals no chain while a commit is overdue.
   if (status || context_.catalog.is_commit_stalled()) {
@@ -81,6 +87,17 @@ Result<bool> ClientGuard::check_closed_volume(VolumeId id) {
   }
   closure_deadline_ = std::min(closure_deadline_, now + kReportTimeout);
   return now < closure_deadline_ ? Result<bool>(false) : std::unexpected(status.error());
+}
+
+Status ClientGuard::check_reopening(const VolumeState& volume) const {
+  if (context_.snapshots.may_have_readers(volume.id) &&
+      list_reporting_members(context_.zone.chains, volume).size() < kMinMemberCount) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {} may be attached, and the check would stop its clones while the "
+                      "config service reaches fewer than {} of its servers",
+                      quote_text(volume.record.volume().spec().name()), kMinMemberCount);
+  }
+  return {};
 }
 
 const VolumeState* ClientGuard::find_live_volume(VolumeId id) const {

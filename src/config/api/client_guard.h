@@ -25,6 +25,8 @@ class ClientGuard {
   Result<bool> check_closed_volume(VolumeId id);
 
  private:
+  // Fails if clones read the volume, and the chain change that ends a closure may be impossible.
+  [[nodiscard]] Status check_reopening(const VolumeState& volume) const;
   // Returns null if the volume is deleted or hidden.
   [[nodiscard]] const VolumeState* find_live_volume(VolumeId id) const;
 

@@ -190,8 +190,12 @@ bool SnapshotCatalog::can_decide_deletion(VolumeId id) const {
   });
 }
 
+bool SnapshotCatalog::may_have_readers(VolumeId id) const {
+  return has_readers(id) || (may_have_unknown_clones() && may_have_snapshots(id));
+}
+
 void SnapshotCatalog::delete_volume(VolumeId id) {
-  if (!has_readers(id) && !(may_have_unknown_clones() && may_have_snapshots(id))) {
+  if (!may_have_readers(id)) {
     catalog_.reserve_name(
         id, list_certain_members(chains_.get_table(), chains_.get_table().get_volume(id)));
     chains_.delete_volume(id);

@@ -42,6 +42,7 @@ class SnapshotCatalog {
   Status admit_snapshot(VolumeId id);
   // Returns false while a server that has yet to register may report snapshots with unknown clones.
   [[nodiscard]] bool can_decide_deletion(VolumeId id) const;
+  [[nodiscard]] bool may_have_readers(VolumeId id) const;
   // Deletes the volume, or hides it while clones may read its snapshots. A hidden volume keeps its
   // name until its members know that it is hidden.
   void delete_volume(VolumeId id);

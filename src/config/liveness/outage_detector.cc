@@ -305,7 +305,7 @@ void OutageDetector::declare_outage(const ServerPointers& servers, bool is_confi
     ids.push_back(server->id);
     if (is_reachable(*server)) {
       server->timeout_clock =
-          Duration(server->heartbeat.clock_ns()) + (table_.get_time() - server->heartbeat_time);
+          Duration(server->heartbeat.clock_ns()) + (table_.get_time() - server->arrival_time);
     }
     change_state(table_, *server, HealthEvent::kSilence);
     if (is_confirmed) {

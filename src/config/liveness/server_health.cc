@@ -129,6 +129,7 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
   }
   slow_server_detector_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
+  server.arrival_time = table_.get_time();
   server.is_connection_closed = false;
   outage_detector_.record_heartbeat(server);
   if (server.heartbeat.is_disk_hung()) {

@@ -38,7 +38,8 @@ struct ServerState {
   const proto::ServerRecord& record;  // Both are the catalog's.
   const std::string& host_group;
   NodeId id = NodeId::kNone;
-  proto::Heartbeat heartbeat;  // The latest, without its stalled volumes.
+  proto::Heartbeat heartbeat;             // The latest, without its stalled volumes.
+  TimePoint arrival_time = kDistantPast;  // Of `heartbeat`, also if it did not count as contact.
   std::uint64_t previous_incarnation = 0;
   // The first and the last time in a series at which a replaced process has returned.
   TimePoint first_duplicate_time = kDistantPast;

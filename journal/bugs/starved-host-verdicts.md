@@ -17,4 +17,6 @@
 **What remains.** In seed 6 a host is silent for 1.1 s from the first moment of its starvation, in a zone that has been quiet. Nothing tells that from a hang. Counting the timeout from when the next
 heartbeat was due would cover it, and would delay every verdict in a lightly loaded zone by a quarter, so it was not built.
 
+With a hung disk, 5 of the 40 seeds still have a request of 10 to 19 s. In the three that were read, the verdict came after about 4 s. Three seeds had that before, and the cause was not traced.
+
 **Cost.** A server that loses only its link to the leader is unreachable after 4 s instead of 1 s. The leader yields for its stalls as early as before.

@@ -20,3 +20,8 @@ If the copy is lost with the file, the machines need a handover, as before.
 
 **Tests.** `test_owner_writes_after_the_loss_of_the_file`, whose four cases failed before, and the three tests of the copy in `client_file_test.cc`.
 The tests of a gateway that has forgotten its clients now remove the copy too.
+
+**A regression,** found by an independent tester of the fixes (a model): with a full /dev/shm the gateway could not rewrite the copy, and did not start, so
+every running machine stalled. It now starts. It removes the outdated copy, which would otherwise pass for a complete one after a loss of the file. The next
+successful write restores the copy. A /dev/shm without a free inode still prevents a start that needs a new directory or index entry there.
+The tests are `test_gateway_restarts_with_full_shared_memory.py` and `OutdatedCopyThatCannotBeRewrittenDoesNotReplaceTheFile`.

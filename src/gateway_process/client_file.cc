@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <ranges>
@@ -34,6 +35,19 @@ Result<std::optional<ClientLog>> read_log(const std::filesystem::path& path,
   return ClientLog::decode(bytes, clocks);
 }
 
+// A copy that lacks entries of `log` must not replace the file later. The file first receives what
+// `log` has from that copy: the fact that it is incomplete.
+Status remove_copy(const ClientLog& log, const std::filesystem::path& path,
+                   const std::filesystem::path& copy_path) {
+  if (!log.defect.empty()) {
+    CATENA_RETURN_IF_ERROR(write_file_durably(path, log.encode(), kSecretFileMode));
+  }
+  if (::unlink(copy_path.c_str()) != 0 && errno != ENOENT) {
+    return make_file_error("remove", copy_path);
+  }
+  return {};
+}
+
 Result<ClientLog> load_log(const std::filesystem::path& path,
                            const std::filesystem::path& copy_path) {
   ClientLog::Clocks clocks{get_boot_id(), get_boot_time(),
@@ -61,7 +75,11 @@ Result<ClientLog> load_log(const std::filesystem::path& path,
   }
   // Clients rely on every loaded entry, including one that a crash has kept out of the copy.
   if (!is_copy_intact || log.coverage.write_time() != clocks.write_time) {
-    CATENA_RETURN_IF_ERROR(write_file(copy_path, log.encode(), kSecretFileMode));
+    if (const Status status = write_file(copy_path, log.encode(), kSecretFileMode); !status) {
+      spdlog::warn("the file of clients has no copy until its next successful write: {}",
+                   status.error().message);
+      CATENA_RETURN_IF_ERROR(remove_copy(log, path, copy_path));
+    }
   }
   return log;
 }

@@ -1,6 +1,9 @@
 #include "gateway_process/client_file.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "base/block.h"
 #include "base/file.h"
@@ -113,6 +116,30 @@ TEST_F(ClientFileTest, CopyReceivesTheEntryThatACrashHasKeptOutOfIt) {
   remove(path_);
   reopen_file();
   EXPECT_TRUE(store_->may_have_client(7, 2));
+}
+
+TEST_F(ClientFileTest, OutdatedCopyThatCannotBeRewrittenDoesNotReplaceTheFile) {
+  const std::filesystem::path copy_path = get_client_file_path(runtime_directory_);
+  store_->handle_first_volume_age(0ns);
+  save_record("local", 1, 1);
+  const std::uintmax_t size = file_size(copy_path);
+  save_record("local", 2, 2);
+  close_file();
+  resize_file(copy_path, size);
+
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit limit{.rlim_cur = 0, .rlim_max = original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  const bool has_opened = ClientFile::open(path_.parent_path(), runtime_directory_).has_value();
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  ASSERT_NE(std::signal(SIGXFSZ, original_handler), SIG_ERR);
+  EXPECT_TRUE(has_opened);
+
+  remove(path_);
+  reopen_file();
+  EXPECT_GT(store_->get_start_time(), 0);
 }
 
 TEST_F(ClientFileTest, CopyDoesNotReplaceTheFileOfAnEarlierRelease) {

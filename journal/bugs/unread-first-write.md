@@ -17,3 +17,8 @@ first write of a client that has left would drop the writes of a program that se
 **Cost.** The table lists who has opened the volume, and not who has read, so such a write also fails beside a later client that has not read, or has left.
 
 **Test.** `test_successor_on_another_gateway_writes` in `test_new_client_overtakes_disconnect.py`.
+
+**A regression,** found by an independent tester of the fixes (a model): an owner repeats `ACQUIRE` after a restart of its gateway, so the write before its
+disconnect failed too. The head now exempts an owner that has written since it acquired, unless its writes were voided, because later readers have waited for it.
+Exempting every owner would undo the fix: the refused client's first `ACQUIRE` makes it the owner, and its unread writes send a second. So if the reply to the
+repeated `ACQUIRE` is lost, the write still fails. The test is `test_owner_disconnects_after_gateway_restart.py`.

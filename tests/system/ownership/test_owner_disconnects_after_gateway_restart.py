@@ -1,0 +1,20 @@
+"""The write that an owner sends with its NBD_CMD_DISC runs, also after a gateway restart."""
+from harness import BLOCK_SIZE, make_block
+from ownership_support import create_volume, restart_gateway, start_reader
+from raw_nbd import DISCONNECT, WRITE, RawClient
+from test_abandoned_write_in_proxy import encode_request
+
+
+def test_last_write_of_owner_succeeds_beside_a_later_client(cluster):
+    create_volume(cluster)
+    first_connection = cluster.connect_client("v")
+    first_connection.write_blocks("A", 0, 1)
+    cluster.connect_client("v", "gateway-2").handle.shutdown()
+    restart_gateway(cluster)
+
+    client = RawClient(cluster.get_nbd_uri("v")).open_export()
+    cluster.exit_stack.callback(client.socket.close)
+    client.socket.sendall(
+        encode_request(WRITE, 0, BLOCK_SIZE, make_block("B")) + encode_request(DISCONNECT))
+
+    assert (client.receive_error(), start_reader(cluster).read_character()) == (0, "B")

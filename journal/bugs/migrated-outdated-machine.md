@@ -27,3 +27,7 @@ A machine that has not tried to write since it became outdated. If it has flushe
 | Asking the chain at each flush | It would cover only unflushed writes, and add a round trip to every flush of every guest. |
 
 `test_migration_target_of_an_outdated_machine_cannot_write` stays an expected failure.
+
+An independent tester of the fixes (a model) found a second case: a machine that paused when its held write failed after 60 s, and became outdated later.
+`handle_held_write` sets no mark. Setting it there would also fail the flushes of a client that is not outdated, so its next acquisition would have to clear it.
+That was not built. The expected failure is `test_machine_migrates_after_held_write.py`.

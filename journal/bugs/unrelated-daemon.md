@@ -17,3 +17,6 @@ the session and the control group all change when a process becomes a daemon, an
 **Cost.** One more read of /proc for each connection.
 
 **Test.** `test_unrelated_daemon_is_not_outdated_as_the_fork_of_a_killed_machine`, of which `same_size` is an expected failure.
+
+An independent tester of the fixes (a model) found that a daemon with another first argument, such as the full path of the same program, is still taken for
+the fork. It looks like a fork that has set a title, which must not return as a new client. The expected failure is `test_daemon_with_other_first_argument.py`.

@@ -17,5 +17,8 @@ inline constexpr Duration kHealthPolicyLifetime = 3s;
 inline constexpr Duration kMaxStatusDelay = 100ms;
 // A connection whose packets are lost backs off until it times out, and its successor then does.
 inline constexpr Duration kMaxConnectionBackoff = 3s;
+// The longest silence of a connection after its link works again. The intervals between its
+// retransmissions double, so the last is at most two thirds of the timeout. A dial repeats sooner.
+inline constexpr Duration kMaxRetransmissionInterval = kMaxConnectionBackoff * 2 / 3;
 
 }  // namespace catena

@@ -65,8 +65,8 @@ void hold_down_after_silence(ServerTable& table, ServerState& server) {
   const Duration silence = table.get_time() - server.heartbeat_time;
   if (is_suspected(server) && silence > table.failure_timeout) {
     penalize_server(table, server, 0, "its connections may still be in backoff");
-    server.hold_down_end =
-        std::max(server.hold_down_end, table.get_time() + std::min(silence, kMaxConnectionBackoff));
+    server.hold_down_end = std::max(
+        server.hold_down_end, table.get_time() + std::min(silence, kMaxRetransmissionInterval));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "recovery/copy_queue.h"
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 
 #include "base/check.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kRaiseInterval = 100ms;
+// A copy that its preferred rate finishes within this time is not worth the messages of a raise.
+constexpr Duration kShortCopyDuration = 500ms;
 constexpr Duration kReportTimeout = 10s;
 // A server's clock may run this much slower than the leader's over kGrantDuration.
 constexpr Duration kExpiryMargin =
@@ -382,11 +385,11 @@ std::vector<proto::Grant> CopyQueue::schedule(double required_share) {
   renew_grants();
   is_zone_exhausted_ = true;
   if (may_grant()) {
-    raise_rates(false);
+    raise_rates_to_preferred();
     start_grants();
     preempt_grants();
     if (!is_zone_exhausted_) {
-      raise_rates(true);
+      raise_rates_beyond_preferred();
     }
   }
   return std::exchange(messages_, {});
@@ -395,7 +398,7 @@ std::vector<proto::Grant> CopyQueue::schedule(double required_share) {
 std::vector<proto::Grant> CopyQueue::reassign_bandwidth() {
   if (may_grant()) {
     // Otherwise each remainder of a budget would become a grant, with a burst of its own.
-    raise_rates(false);
+    raise_rates_to_preferred();
     WaitingEntry cursor = kQueueHead;
     start_grants_from(cursor, kShortScanCount);
   }
@@ -433,26 +436,46 @@ void CopyQueue::renew_grants() {
   }
 }
 
-// A rate is never lowered, because the source may miss the message.
-void CopyQueue::raise_rates(bool is_beyond_preferred) {
-  for (auto& [id, grant] : grants_) {
-    const bool is_limited = !is_beyond_preferred || grant.is_periodic;
-    if (grant.is_cancelled || (is_limited && grant.rate >= grant.preferred_rate) ||
-        zone_.now < grant.send_time + kRaiseInterval) {
-      continue;
+// Runs after every batch of reports, so it must not visit all grants.
+void CopyQueue::raise_rates_to_preferred() {
+  for (auto id = throttled_grant_ids_.begin(); id != throttled_grant_ids_.end();) {
+    const auto entry = grants_.find(*id);
+    if (entry == grants_.end() || entry->second.rate >= entry->second.preferred_rate) {
+      id = throttled_grant_ids_.erase(id);
+    } else {
+      raise_rate(*id++, entry->second, entry->second.preferred_rate);
     }
-    const std::uint64_t spare_rate = get_spare_rate(grant.key, grant.route);
-    if (spare_rate < std::max(grant.rate / kMinRaiseDivisor, kBlockSize)) {
-      continue;
-    }
-    const std::uint64_t rate = is_limited ? std::min(grant.rate + spare_rate, grant.preferred_rate)
-                                          : grant.rate + spare_rate;
-    scrub_rate_ += grant.is_periodic ? rate - grant.rate : 0;
-    ledger_.remove_grant(grant.route, std::exchange(grant.rate, rate));
-    ledger_.add_grant(grant.route, rate);
-    grant.start_time.reset();
-    send_grant(id, grant);
   }
+}
+
+void CopyQueue::raise_rates_beyond_preferred() {
+  for (auto& [id, grant] : grants_) {
+    // copied_bytes exceeds the others if the statuses were outdated.
+    const std::uint64_t bytes =
+        std::max({grant.initial_remaining_bytes, grant.expected_bytes, grant.copied_bytes});
+    if (!grant.is_periodic && static_cast<double>(bytes) > static_cast<double>(grant.rate) *
+                                                               to_seconds(kShortCopyDuration)) {
+      raise_rate(id, grant, std::numeric_limits<std::uint64_t>::max());
+    }
+  }
+}
+
+// A rate is never lowered, because the source may miss the message.
+void CopyQueue::raise_rate(std::uint64_t id, Grant& grant, std::uint64_t max_rate) {
+  if (grant.is_cancelled || zone_.now < grant.send_time + kRaiseInterval) {
+    return;
+  }
+  const std::uint64_t spare_rate = get_spare_rate(grant.key, grant.route);
+  if (spare_rate < std::max(grant.rate / kMinRaiseDivisor, kBlockSize)) {
+    return;
+  }
+  count_probe("recovery.grant_raised");
+  const std::uint64_t rate = std::min(grant.rate + spare_rate, max_rate);
+  scrub_rate_ += grant.is_periodic ? rate - grant.rate : 0;
+  ledger_.remove_grant(grant.route, std::exchange(grant.rate, rate));
+  ledger_.add_grant(grant.route, rate);
+  grant.start_time.reset();
+  send_grant(id, grant);
 }
 
 std::vector<std::uint64_t> CopyQueue::list_long_grants() const {
@@ -627,8 +650,12 @@ void CopyQueue::issue_grant(const Key& key, Copy& copy, const Volume& volume, co
                                 .reserve_bytes = reserve_bytes,
                                 .reserve_floor_bytes = reserve_bytes > 0 ? floor_bytes : 0,
                                 .initial_remaining_bytes = copy.remaining_bytes,
+                                .expected_bytes = copy.expected_bytes,
                                 .report_time = zone_.now,
                                 .start_time = zone_.now};
+  if (rate < grant.preferred_rate) {
+    throttled_grant_ids_.insert(copy.grant_id);
+  }
   send_grant(copy.grant_id, grant);
 }
 

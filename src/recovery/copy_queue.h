@@ -93,6 +93,7 @@ class CopyQueue {
     std::uint64_t reserve_bytes = 0;
     std::uint64_t reserve_floor_bytes = 0;
     std::uint64_t initial_remaining_bytes = 0;
+    std::uint64_t expected_bytes = 0;
     std::uint64_t copied_bytes = 0;
     TimePoint send_time;
     TimePoint report_time;
@@ -123,7 +124,9 @@ class CopyQueue {
   [[nodiscard]] bool is_periodic(const Key& key) const;
   [[nodiscard]] bool may_grant() const;
   void renew_grants();
-  void raise_rates(bool is_beyond_preferred);
+  void raise_rates_to_preferred();
+  void raise_rates_beyond_preferred();
+  void raise_rate(std::uint64_t id, Grant& grant, std::uint64_t max_rate);
   void preempt_grants();
   [[nodiscard]] std::vector<std::uint64_t> list_long_grants() const;
   void start_grants();
@@ -154,6 +157,8 @@ class CopyQueue {
   absl::btree_set<Key> due_scrubs_;
   absl::btree_map<Key, TimePoint> scrub_due_times_;  // Of the unfinished periodic scrubs.
   absl::btree_map<std::uint64_t, Grant> grants_;
+  // Those that started below their preferred rate, until raise_rates_to_preferred finds them done.
+  absl::btree_set<std::uint64_t> throttled_grant_ids_;
   absl::btree_multimap<std::uint64_t, Route> idle_routes_;  // By IdleBandwidth::id.
   std::vector<proto::Grant> messages_;
   WaitingEntry scan_cursor_;

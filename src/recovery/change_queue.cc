@@ -24,11 +24,20 @@ Urgency get_urgency(const Volume& volume, const VolumePlan& plan) {
   return volume.get_urgency(std::max<std::size_t>(volume.copy_count, plan.targets.size()));
 }
 
+std::uint64_t sum_missed_bytes(const Volume& volume, const VolumePlan& plan) {
+  std::uint64_t bytes = 0;
+  for (const Replica* member : plan.members) {
+    bytes += member->is_member() ? 0 : volume.get_remaining_bytes(*member);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void ChangeQueue::update_volume(const Volume& volume, const VolumePlan& plan) {
   if (plan.change) {
-    changes_.insert(volume.id, make_priority(zone_, volume.get_urgency(volume.copy_count), 0));
+    changes_.insert(volume.id, make_change_priority(zone_, volume.get_urgency(volume.copy_count),
+                                                    sum_missed_bytes(volume, plan)));
   } else {
     changes_.erase(volume.id);
   }

@@ -9,16 +9,27 @@ namespace {
 
 // A copy is passed by later, smaller ones for this many times its own duration.
 constexpr double kSizePenaltyFactor = 4;
+// A catch-up shares its budgets with others, so it may take this many times its own duration.
+constexpr double kCatchUpAdvanceFactor = 64;
 
-}  // namespace
-
-Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes) {
+Priority make_shifted_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes,
+                               double factor) {
   if (!zone.settings.is_priority_enabled) {
     return {std::max<Urgency>(urgency, kCopyCount), zone.now};
   }
   const double seconds =
       static_cast<double>(bytes) / static_cast<double>(get_smallest_budget(zone.settings));
-  return {urgency, zone.now + from_seconds(kSizePenaltyFactor * seconds)};
+  return {urgency, zone.now + from_seconds(factor * seconds)};
+}
+
+}  // namespace
+
+Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes) {
+  return make_shifted_priority(zone, urgency, bytes, kSizePenaltyFactor);
+}
+
+Priority make_change_priority(const Zone& zone, Urgency urgency, std::uint64_t missed_bytes) {
+  return make_shifted_priority(zone, urgency, missed_bytes, -kCatchUpAdvanceFactor);
 }
 
 void VolumeQueue::insert(VolumeId id, Priority priority) {

@@ -25,6 +25,9 @@ struct Priority {
   auto operator<=>(const Priority&) const = default;
 };
 Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes);
+// For a chain change that a catch-up of `missed_bytes` follows. A larger one goes first, so that
+// its copy overlaps the other changes.
+Priority make_change_priority(const Zone& zone, Urgency urgency, std::uint64_t missed_bytes);
 
 // A set of volumes in priority order.
 class VolumeQueue {

@@ -24,6 +24,7 @@
 #include "recovery/space_outlook.h"
 #include "recovery/space_problems.h"
 #include "recovery/space_relief.h"
+#include "recovery/status_request_queue.h"
 #include "recovery/zone.h"
 
 namespace catena {
@@ -82,6 +83,7 @@ class RecoveryScheduler::Implementation {
       }
       apply_plan(id, decisions);
     }
+    decisions.status_requests = status_requests_.take_due_requests(zone.now);
     decisions.grants = copies.schedule(deadline.get_required_share());
     if (may_change_chains) {
       decisions.chain_requests = changes.schedule();
@@ -174,8 +176,8 @@ class RecoveryScheduler::Implementation {
     if (plan.verification != nullptr) {
       copies.add_verification(*volume, *plan.verification);
     }
-    request_statuses(*volume, plan, decisions);
-    request_holder_statuses(*volume, decisions);
+    request_statuses(*volume, plan);
+    request_holder_statuses(*volume);
     for (const Replica* replica : plan.deletions) {
       CATENA_CHECK(!replica->is_member() && volume->copy_count >= kMinMemberCount,
                    "I5: volume={} with copy_count={} deletes a replica with is_member={}", id,
@@ -211,24 +213,23 @@ class RecoveryScheduler::Implementation {
                : time;
   }
 
-  // Overwrites are not reported unasked, and the heal deadline needs to know how much a returning
-  // replica has missed.
-  void request_statuses(Volume& volume, const VolumePlan& plan,
-                        RecoveryDecisions& decisions) const {
-    if (plan.change == ChangeReason::kRejoin &&
+  // Overwrites are not reported unasked. The heal deadline and the order of the rejoins depend on
+  // how much a returning replica has missed, so the request does not wait for its hold-down.
+  void request_statuses(Volume& volume, const VolumePlan& plan) {
+    const auto has_returned = [this](const Replica* replica) { return zone.is_present(*replica); };
+    if ((plan.change == ChangeReason::kRejoin || std::ranges::any_of(plan.awaited, has_returned)) &&
         zone.now >= volume.status_request_time + kMaxChangeDelay) {
       volume.status_request_time = zone.now;
       const auto* source = std::ranges::find_if(plan.members, &Replica::is_member);
       if (source != plan.members.end()) {
-        decisions.status_requests.push_back(
-            {volume.id, zone.get_server((*source)->server).view.id});
+        status_requests_.add_request({volume.id, zone.get_server((*source)->server).view.id});
       }
     }
   }
 
   // A member that was dropped without a seal may hold more than it has reported, and a merge at its
   // member limit admits only a holder that is known to add something.
-  void request_holder_statuses(Volume& volume, RecoveryDecisions& decisions) {
+  void request_holder_statuses(Volume& volume) {
     if (volume.copy_count != 0) {
       return;
     }
@@ -240,7 +241,7 @@ class RecoveryScheduler::Implementation {
       }
       if (is_due) {
         volume.status_request_time = zone.now;
-        decisions.status_requests.push_back({volume.id, zone.get_server(replica.server).view.id});
+        status_requests_.add_request({volume.id, zone.get_server(replica.server).view.id});
       }
       timers_.emplace(volume.status_request_time + kMaxChangeDelay, volume.id);
     }
@@ -290,6 +291,7 @@ class RecoveryScheduler::Implementation {
   recovery::SpaceRelief space_relief_{zone, placement, moves};
   recovery::SpaceOutlook space_outlook_{zone};
   recovery::Rebalancer rebalancer_{zone, placement, moves};
+  recovery::StatusRequestQueue status_requests_;
   absl::btree_set<std::pair<TimePoint, VolumeId>> timers_;  // When to plan a volume again.
   absl::flat_hash_map<VolumeId, Retry> retries_;
   std::uint64_t topology_version_ = 0;

@@ -283,7 +283,9 @@ void FlowSimulation::apply_decisions(RecoveryDecisions decisions) {
   }
   for (const StatusRequest& request : decisions.status_requests) {
     Volume& volume = volumes_[request.volume_id - 1];
-    publish_status(volume, *find_replica(volume, get_number(request.server)));
+    if (const Replica* replica = find_replica(volume, get_number(request.server))) {
+      publish_status(volume, *replica);
+    }
   }
   for (const proto::Grant& grant : decisions.grants) {
     if (grant.bytes_per_second() == 0) {

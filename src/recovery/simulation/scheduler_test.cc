@@ -145,6 +145,9 @@ TEST(SchedulerTest, CorrelatedFaultCopiesOnlySingleCopyVolumesWithinHalfOfTheHea
 
   // The servers that return last are not replaced when the fault stops being correlated.
   const std::uint64_t new_copy_count = get_status(simulation).new_copies_started;
+  RecoverySettings settings = make_options().settings;
+  settings.is_rebalance_enabled = false;  // Its moves after the heal count as new copies.
+  simulation.set_settings(settings);
   simulation.start_servers(std::span(servers).first(8));
   simulation.run_for(10s);
   simulation.start_servers(std::span(servers).last(1));

@@ -81,7 +81,7 @@ void RecoveryExecutor::save_progress() {
 
 void RecoveryExecutor::run_scheduler() {
   RecoveryDecisions decisions =
-      chains_.scheduler.schedule(chains_.get_time(), chains_.queue.get_stalled_count() == 0);
+      chains_.scheduler.schedule(chains_.get_time(), !chains_.queue.has_postponed_stalls());
   for (const ReplicaDeletion& deletion : decisions.deletions) {
     if (VolumeState* volume = chains_.find_volume(deletion.volume_id)) {
       order_replica_deletion(chains_, *volume, deletion.server);

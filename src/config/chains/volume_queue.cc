@@ -96,6 +96,7 @@ void VolumeQueue::evaluate_volumes() {
     }
     started_count += evaluate_batch(ids, VolumePriority::kStalled);
   }
+  has_postponed_stalls_ = !stalled_.empty();
   evaluate_queue(background_, VolumePriority::kBackground,
                  is_backlogged() ? kPrefetchBatchSize : kMaxBackgroundCount);
   if (!changing_.empty() || !stalled_.empty() || !background_.empty()) {

@@ -36,6 +36,9 @@ class VolumeQueue {
   void cancel_wakeup(VolumeState& volume);
 
   [[nodiscard]] std::size_t get_stalled_count() const { return stalled_.size(); }
+  // Returns whether the last evaluation left stalled volumes. A report of this iteration is not yet
+  // evaluated when a timer runs, and the iterations of a busy leader nearly all have one.
+  [[nodiscard]] bool has_postponed_stalls() const { return has_postponed_stalls_; }
   // While this holds, stall reports are not repeated, since they would only delay the changes.
   [[nodiscard]] bool is_backlogged() const;
 
@@ -53,6 +56,7 @@ class VolumeQueue {
   Prefetcher prefetcher_;
   Handler handler_;
   bool is_started_ = false;
+  bool has_postponed_stalls_ = false;
   std::deque<VolumeId> changing_;
   absl::btree_set<std::pair<TimePoint, VolumeId>> stalled_;
   std::deque<VolumeId> background_;

@@ -41,5 +41,19 @@ TEST_F(VolumeQueueTest, BusierAndOlderStallsGoFirst) {
   EXPECT_THAT(evaluated_ids_, ElementsAre(4, 3, 2, 1));
 }
 
+TEST_F(VolumeQueueTest, StallsArePostponedOnlyIfOneIterationCannotEvaluateThem) {
+  constexpr std::uint64_t kVolumeCount = 10'000;
+  queue_.start();
+  for (std::uint64_t id = 1; id <= kVolumeCount; ++id) {
+    push_stalled_volume(id, 200ms, 1);
+  }
+  EXPECT_FALSE(queue_.has_postponed_stalls());
+  ASSERT_TRUE(world_.run_until([&] { return !evaluated_ids_.empty(); }, 1s));
+  EXPECT_LT(evaluated_ids_.size(), kVolumeCount);
+  EXPECT_TRUE(queue_.has_postponed_stalls());
+  ASSERT_TRUE(world_.run_until([&] { return evaluated_ids_.size() == kVolumeCount; }, 1s));
+  EXPECT_FALSE(queue_.has_postponed_stalls());
+}
+
 }  // namespace
 }  // namespace catena::config

@@ -92,6 +92,7 @@ struct Peer {
     bool has_connection = false;
     for (const auto& link : links) {
       if (link && link->sender != nullptr && link->sender != &excluded) {
+        count_probe("transport.other_lane_probed");
         link->sender->send_probe();
         has_connection = true;
       }
@@ -332,8 +333,12 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
     link.select_sender();
     link.logged_failure.reset();
     reset_backoff(peer);
-    // A new connection may follow a partition in which the peer gave up the others too.
-    peer.probe_connections(connection);
+    // A new connection may follow a partition in which the peer gave up the others too. But two
+    // servers open their bulk lane for a copy, long after their data lane has returned.
+    if (link.lane != Lane::kBulk || get_role(link.peer) != Role::kStorage ||
+        get_role(identity_.node) != Role::kStorage) {
+      peer.probe_connections(connection);
+    }
     for (Link* closed_link : closed_links) {
       count_probe("transport.connection_superseded");
       report_closed(*closed_link, {ErrorCode::kUnavailable, "replaced by a new connection"});

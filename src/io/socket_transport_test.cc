@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/probe.h"
 #include "io/test_loop.h"
 
 namespace catena {
@@ -257,6 +258,21 @@ TEST_P(SocketTransportTest, ProbesAreNotDelivered) {
   gateway->send(kFirstServer, "after the probe");
   ASSERT_TRUE(wait_for_messages(*server, 1));
   EXPECT_THAT(server->messages, ElementsAre("after the probe"));
+}
+
+TEST_P(SocketTransportTest, BulkLaneBetweenServersProbesNoOtherLane) {
+  const auto source = start_node(kFirstServer);
+  const auto destination = start_node(kSecondServer);
+  destination->set_address(kFirstServer, *source);
+  const std::uint64_t& probe_count = get_probe_counts()["transport.other_lane_probed"];
+  const std::uint64_t initial_probe_count = probe_count;
+  for (const Lane lane : {Lane::kData, Lane::kBulk, Lane::kControl}) {
+    EXPECT_EQ(probe_count, initial_probe_count);
+    const std::size_t message_count = source->messages.size();
+    destination->transport->send(kFirstServer, lane, kType, {});
+    ASSERT_TRUE(wait_for_messages(*source, message_count + 1));
+  }
+  EXPECT_GT(probe_count, initial_probe_count);
 }
 
 TEST_P(SocketTransportTest, FullQueueClosesTheConnection) {

@@ -21,3 +21,5 @@ equals the best older one. So these runs do not show whether the fixes moved it.
 
 Suspects for the heal, none of them profiled: the probe before an exclusion's first seal, the status that each new client causes, and the check of slots in placement.
 Both versions miss the drill's `resume` and `untouched_latency`.
+
+**Later runs did not confirm the slower heal:** it follows the time that the host takes away ([heal-cost.md](../design/heal-cost.md)).

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import CONFIG_NODES, make_block, require_condition, wait_until
+from harness import CONFIG_NODES, HEAL_TIMEOUT, make_block, require_condition, wait_until
 from packet_filter import set_filter_rules
 
 STALL_TIMEOUT = 20  # The target with a fault of the leader's link is 3 s.
@@ -158,7 +158,7 @@ def test_config_outage_during_drain_of_working_chain(start_cluster, is_leader_cu
     if is_leader_cut:
         set_filter_rules(*make_partition_rules(cluster, list_followers(cluster)[0], [tail]))
         require_condition(wait_until(lambda: cluster.run_json("status")["servers"]["unreachable"]
-                                     == 1, 15),
+                                     == 1, HEAL_TIMEOUT),
                           f"the leader still hears {tail}")
     client.write_data(make_block("A"), 0)
     require_condition(cluster.get_chain("v") == chain, "the chain changed before the drain")

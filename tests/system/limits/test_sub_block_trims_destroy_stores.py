@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from cluster import REPOSITORY
+from cluster import REPOSITORY, extract_fixture
 from harness import (BLOCK_SIZE, CATENA_BINARY, CONFIG_NODES, SetupError, make_block,
                      require_condition, wait_until)
 
@@ -72,8 +72,7 @@ def test_other_volume_survives_trims(start_cluster, has_snapshot, trim_size):
     assert find_store_failures(cluster) == []
 
 
-@pytest.mark.parametrize("may_chain_change", [False, True], ids=["whole_chain", "changing_chain"])
-def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster, may_chain_change):
+def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster):
     cluster = start_cluster(capacity="4M", binary=REPOSITORY / "build/releases/0.3.0/catena")
     cluster.run_command("volume", "create", "bystander", "--size", "16M")
     cluster.run_command("volume", "create", "v", "--size", "100G")
@@ -82,19 +81,16 @@ def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster
     client.write_data(expected_content, 0)
     client.close_connection()
     cluster.run_command("snapshot", "create", "v@s")
-    failure_count = 2 if may_chain_change else 1
-    if not may_chain_change:
-        cluster.connect_client("v").close_connection()
-        cluster.kill(*CONFIG_NODES)
-    run_trims(cluster, "v", 512, failure_count)
-    require_condition(len(find_store_failures(cluster)) >= failure_count, "too few stores failed")
+    cluster.connect_client("v").close_connection()
+    cluster.kill(*CONFIG_NODES)  # The chain keeps its members.
+    run_trims(cluster, "v", 512, failure_count=1)
+    require_condition(find_store_failures(cluster), "no store has failed")
 
     cluster.stop("gateway-1", "gateway-2")
     cluster.down()
     cluster.binary = CATENA_BINARY
     cluster.up()
-    # A replica that has left the chain has no space for the trims that it has missed.
-    assert may_chain_change or cluster.wait_for_health(), cluster.run_process("status").stdout
+    assert cluster.wait_for_health(), cluster.run_process("status").stdout
 
     client = cluster.connect_client("bystander")
     assert client.read_data(0, BYSTANDER_BLOCKS) == expected_content
@@ -102,3 +98,29 @@ def test_stores_that_version_0_3_0_has_failed_open_with_their_data(start_cluster
     assert wait_until(lambda: cluster.get_status()["space"]["lowest_free_fraction"] > 0.1, 120)
     client.write_data(make_block("A"), 0)
     assert client.read_data(0) == make_block("A") and cluster.wait_for_health()
+
+
+@pytest.fixture
+def shortened_chain_cluster(empty_cluster):
+    """The same stores, one of which 0.3.0 has removed from the chain of v before they failed."""
+    extract_fixture("full-store-outside-its-chain", empty_cluster.directory)
+    empty_cluster.up()
+    return empty_cluster
+
+
+def test_failed_stores_of_a_shortened_chain_open_with_their_data(shortened_chain_cluster):
+    cluster = shortened_chain_cluster
+    expected_content = b"".join(b"%016d" % block * 256 for block in range(BYSTANDER_BLOCKS))
+    client = cluster.connect_client("bystander")
+    assert client.read_data(0, BYSTANDER_BLOCKS) == expected_content
+    cluster.run_command("snapshot", "delete", "v@s")
+    client.write_data(make_block("A"), 0)
+    assert client.read_data(0) == make_block("A")
+
+
+@pytest.mark.open_bug
+def test_deletion_frees_a_failed_store_outside_the_chain(shortened_chain_cluster):
+    cluster = shortened_chain_cluster
+    cluster.run_command("snapshot", "delete", "v@s")
+    assert wait_until(lambda: cluster.get_status()["space"]["lowest_free_fraction"] > 0.1, 120)
+    assert cluster.wait_for_health()

@@ -20,6 +20,7 @@ The rounds ran on 16 cores beside other work, at load averages of 150 to 1,300. 
 | `test_sub_block_trims_destroy_stores.py` | A run of CI, and 2 of 7 | The same, and [a bug](full-store-outside-its-chain.md) in one of these states | That state is an archive |
 | `test_snapshots_and_clones_survive[site-restart]` | Round 3, at a load of 1,170 | A snapshot command got no answer. The servers took 56 s to register | None |
 | `test_only_a_volume_that_outgrows_every_server_gets_enospc` | Round 3 | **Unknown.** Some copies shared a rack for 120 s. It passed 80 repetitions, in some of which copies shared a rack for seconds | None |
+| `test_guest_migrates_between_and_within_hosts` | Round 3 | **Unknown.** After a migration the guest did not answer a command that uses no disk. Perhaps [QEMU corrupted it](corrupt-migrated-guest.md) | None |
 | Two starts of a cluster | A run of CI | **Unknown.** One node of each ended within the same second, without a log line | None |
 
 ## Found before they failed
@@ -29,7 +30,7 @@ A wrapper logged each wait that succeeded after over a third of its timeout. Tha
 - The copy in `test_repair_coverage_limit.py` always took 114 to 116 s of its 120. The test now waits while there is progress.
 - A precondition in `test_leader_link_faults.py` took 12.3 s of 15.
 - The test of the log's rate took 300 s, because each write to a read-only volume is refused after 1 s. It never reached the rate that it checks.
-- Four tests read a log that is written asynchronously, and two took a socket's file for a listener.
+- Three tests read a log that is written asynchronously, and two took a socket's file for a listener.
 - One compared latencies that were measured 25 s apart, and one needed a latency below 25 ms.
 
 The three expected failures that are not strict remain. Two of them passed in rounds 1 and 2, so strict ones would fail.

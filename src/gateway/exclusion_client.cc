@@ -14,6 +14,7 @@ constexpr Duration kUnconfirmedStallAge = 300ms;
 
 void ExclusionClient::handle_notice(proto::ExclusionNotice notice) {
   notice_ = std::move(notice);
+  monitor_.get_peers().suspend_repeats();
   expiry_timer_.start(kNoticeLifetime, [this] { notice_.Clear(); });
 }
 

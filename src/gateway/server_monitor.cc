@@ -109,6 +109,12 @@ Duration ServerMonitor::get_usual_latency() const {
 }
 
 void ServerMonitor::probe_chain(const proto::Volume& volume) {
+  if (!peers_.are_repeats_suspended()) {
+    send_probes(volume);
+  }
+}
+
+void ServerMonitor::send_probes(const proto::Volume& volume) {
   unprobed_request_count_ = 0;
   if (volume.members().empty() || !round_tokens_.try_consume(1, loop_.get_time())) {
     return;
@@ -138,7 +144,7 @@ bool ServerMonitor::may_repeat_probes(TimePoint probe_time) const {
 
 void ServerMonitor::repeat_probes(const proto::Volume& volume) {
   repeat_time_ = loop_.get_time();
-  probe_chain(volume);
+  send_probes(volume);
 }
 
 bool ServerMonitor::handle_connection_closed(NodeId server) {

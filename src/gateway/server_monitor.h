@@ -27,7 +27,7 @@ class ServerMonitor {
   [[nodiscard]] Duration get_transfer_latency() const;
   // Returns whether a request that is unanswered after `age` needs a round of probes.
   [[nodiscard]] bool is_overdue(Duration age) const { return age >= peers_.get_tolerance() / 4; }
-  // Does nothing beyond a bounded rate.
+  // Does nothing beyond a bounded rate, or while the repeats of probes are suspended.
   void probe_chain(const proto::Volume& volume);
   // A round may precede the lag, as when a read counts as hung only after seconds. One stalled
   // chain in each second therefore gets another, if its last one was at `probe_time`.
@@ -46,6 +46,8 @@ class ServerMonitor {
   [[nodiscard]] bool is_slow(NodeId server) const;
 
  private:
+  void send_probes(const proto::Volume& volume);
+
   [[nodiscard]] Duration get_usual_latency() const;
 
   EventLoop& loop_;

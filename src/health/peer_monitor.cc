@@ -108,6 +108,8 @@ bool PeerMonitor::watch_peer(NodeId server, Duration wait) {
   return is_new;
 }
 
+void PeerMonitor::suspend_repeats() { suspension_end_ = loop_.get_time() + kEvidenceLifetime; }
+
 // While probes overlap, `round_trip` measures only the time until the answer to an earlier one.
 bool PeerMonitor::is_silent(const Peer& peer, Duration now) const {
   const Duration allowance = std::max(
@@ -332,7 +334,8 @@ void PeerMonitor::finish_probe(Peer& peer, Duration now) {
     peer.probe_interval = 2 * peer.probe_interval > max_interval ? 0ns : 2 * peer.probe_interval;
   }
   peer.next_probe_time.reset();
-  if (peer.probe_interval > 0ns && now - peer.request_time < kEvidenceLifetime) {
+  if (peer.probe_interval > 0ns && now - peer.request_time < kEvidenceLifetime &&
+      !are_repeats_suspended()) {
     // Fixed intervals can add up to the period of a peer's pauses, and then miss every one.
     const Duration jitter(loop_.get_random() % (peer.probe_interval / 2).count());
     peer.next_probe_time = peer.send_time + peer.probe_interval - jitter;

@@ -35,6 +35,10 @@ class PeerMonitor {
   // Probes `server` whenever it is silent, for one silence timeout. Returns false if it was watched
   // already. If not, it counts as silent for `wait`.
   bool watch_peer(NodeId server, Duration wait = 0ns);
+  // Repeats no answered probe for kEvidenceLifetime. The chain changes of an exclusion delay all
+  // servers, so every probe would be late, and the repeats would prolong the delay.
+  void suspend_repeats();
+  [[nodiscard]] bool are_repeats_suspended() const { return loop_.get_time() < suspension_end_; }
   // Returns for how long a watched peer is silent before it is probed.
   [[nodiscard]] Duration get_watch_delay() const { return silence_timeout_ * 2 / 3; }
   // Returns whether the connection to `server` is closed, or silent for the silence timeout.
@@ -112,6 +116,7 @@ class PeerMonitor {
   Duration last_tick_time_{};
   Duration report_time_ = Duration::min() / 2;
   bool has_reported_peers_ = false;
+  TimePoint suspension_end_ = TimePoint::min();
   Timer tick_timer_;
 };
 

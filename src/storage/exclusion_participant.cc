@@ -17,6 +17,7 @@ void ExclusionParticipant::handle_notice(std::uint64_t term, const proto::Exclus
     return;
   }
   stop_changes();
+  context_.host.get_peer_monitor().suspend_repeats();
   notice_ = notice;
   highest_epoch_ = notice.epoch();
   const absl::flat_hash_set<VolumeId> unsettled_volumes(notice.unsettled_volume_ids().begin(),

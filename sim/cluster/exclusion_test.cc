@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <map>
 
 #include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
@@ -16,6 +17,7 @@ using ::testing::Not;
 using ::testing::WithParamInterface;
 
 constexpr unsigned kHead = 0b001;
+constexpr unsigned kMiddle = 0b010;
 constexpr unsigned kHeadAndTail = 0b101;
 
 class ExclusionTest : public ScenarioTest {
@@ -221,6 +223,31 @@ INSTANTIATE_TEST_SUITE_P(
     EachStep, ExclusionStepTest,
     ::testing::Combine(::testing::Values(kHead, kHeadAndTail), ::testing::Range(1, 9),
                        ::testing::Range(0, static_cast<int>(StepFault::kCount))));
+
+TEST_F(ExclusionTest, SurvivorGetsItsMissingRecordsWithoutARequest) {
+  start_chain();
+  cut_off(kMiddle);
+  std::map<MessageType, int> counts;
+  cluster_->set_message_observer([&](const Message& message) { ++counts[message.type]; });
+  complete_write(kFirstBlock);
+  cluster_->set_message_observer(nullptr);
+  EXPECT_EQ(counts[MessageType::kLogReply], 1);
+  EXPECT_EQ(counts[MessageType::kLogRequest], 0);
+  expect_healing_without_loss();
+}
+
+TEST_F(ExclusionTest, ClosureRefusesTheRequestOfAnUnfinishedChange) {
+  start_chain();
+  cut_off(kHeadAndTail);
+  wait_for_notice();
+  cluster_->get_network().partition(survivors_.front(), find_temporary_member());
+  get_guest().write(kFirstBlock);
+  wait_for_message(
+      [](const Message& message) { return message.type == MessageType::kChangeRequest; });
+  wait_for_message(
+      [](const Message& message) { return message.type == MessageType::kExclusionRefusal; });
+  expect_healing_without_loss();
+}
 
 TEST_F(ExclusionTest, GivingUpAnOpenSuccessorNeedsAcceptLoss) {
   start_chain();

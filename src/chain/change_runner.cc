@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "chain/log_transfer.h"
 #include "wire/codec.h"
+#include "wire/exclusion.h"
 #include "wire/volume_record.h"
 
 namespace catena {
@@ -94,7 +95,7 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
     }
   } else if (is_exclusion_) {
     count_probe("chain.exclusion_change_refused");
-    timer_.cancel();
+    abandon_exclusion();
   } else if (!participant.was_member && !is_standby_) {
     handle_join_failure(sender, reply.result() == proto::ChangeReply::OUT_OF_SPACE);
   } else if (reply.result() == proto::ChangeReply::SUPERSEDED) {
@@ -138,6 +139,15 @@ void ChangeRunner::reject_joining_servers() {
   }
 }
 
+void ChangeRunner::abandon_exclusion() {
+  timer_.cancel();
+  const ExclusionRequest request{log_.get_volume(), get_previous_epoch(), get_epoch()};
+  for (const NodeId gateway : gateways_) {
+    context_.transport.send(gateway, Lane::kData, MessageType::kExclusionRefusal,
+                            get_object_bytes(request));
+  }
+}
+
 bool ChangeRunner::takes_part(const Participant& participant) const {
   if (is_exclusion_) {
     return coordinator_.is_member(participant);
@@ -151,7 +161,7 @@ bool ChangeRunner::takes_part(const Participant& participant) const {
 // A LogReply does not name its base index, and a standby runner's may differ from the leader's.
 bool ChangeRunner::should_send_log(const Participant& participant) const {
   return step_ == Request::PREPARE && !is_standby_ && timeout_count_ == 0 &&
-         !participant.was_member && coordinator_.get_log()->source == context_.self &&
+         coordinator_.get_log()->source == context_.self &&
          get_usable_index(participant.report->status(), get_previous_epoch()) <
              coordinator_.get_log()->last_index;
 }
@@ -259,9 +269,12 @@ void ChangeRunner::finish_step() {
     timer_.cancel();
     return;
   }
-  if (step_ == Request::SEAL &&
-      ((is_standby_ && !can_replace_leader()) || (is_exclusion_ && !has_full_member()))) {
+  if (step_ == Request::SEAL && is_standby_ && !can_replace_leader()) {
     timer_.cancel();
+    return;
+  }
+  if (step_ == Request::SEAL && is_exclusion_ && !has_full_member()) {
+    abandon_exclusion();
     return;
   }
   if (step_ == Request::PREPARE && is_exclusion_ && wait_for_leases()) {

@@ -51,6 +51,8 @@ class ChangeRunner {
   void forward_activation(const proto::Volume& activation);
   // Continues without the joining servers, unless the new epoch is already decided.
   void reject_joining_servers();
+  // Ends the change of an exclusion, and tells its gateways to turn to the leader.
+  void abandon_exclusion();
 
   [[nodiscard]] Epoch get_epoch() const { return coordinator_.get_epoch(); }
   [[nodiscard]] Epoch get_previous_epoch() const { return record_.epoch(); }

@@ -278,6 +278,7 @@ bool Replica::join_exclusion_change(NodeId gateway) {
 
 void Replica::stop_exclusion_change() {
   if (change_runner_ && change_runner_->is_exclusion()) {
+    change_runner_->abandon_exclusion();
     change_runner_.reset();
   }
 }

@@ -39,4 +39,9 @@ bool ExclusionClient::try_request_change(const proto::Volume& volume, Duration a
   return true;
 }
 
+bool ExclusionClient::is_member_lost(const proto::Volume& volume, NodeId server) const {
+  return notice_.is_confirmed() && volume.epoch() < notice_.epoch() &&
+         is_excluded(notice_, std::to_underlying(server));
+}
+
 }  // namespace catena

@@ -16,6 +16,8 @@ class ExclusionClient {
   // Asks for the successor of `volume`, whose oldest request has `age`. Returns false if that is
   // not due, or was done before: `requested_epoch` holds the exclusion that was last asked for.
   bool try_request_change(const proto::Volume& volume, Duration age, Epoch& requested_epoch);
+  // Returns whether a confirmed exclusion that is later than the epoch of `volume` omits `server`.
+  [[nodiscard]] bool is_member_lost(const proto::Volume& volume, NodeId server) const;
 
  private:
   Transport& transport_;

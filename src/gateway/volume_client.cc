@@ -889,7 +889,22 @@ bool VolumeClient::try_request_successor(Duration age) {
     return false;
   }
   next_report_time_ = context_.loop.get_time() + kStallReportInterval;
+  reported_unreachable_members_ = list_unreachable_members();
+  has_reported_slow_member_ = true;
   return true;
+}
+
+// Without a member's name, the leader lets a lone survivor stall for a third of the failure
+// timeout.
+std::vector<NodeId> VolumeClient::list_unreachable_members() {
+  std::vector<NodeId> servers;
+  for (const proto::Member& member : record_.members()) {
+    if (const NodeId server{member.server()}; context_.monitor.is_unreachable(server) ||
+                                              context_.exclusion.is_member_lost(record_, server)) {
+      servers.push_back(server);
+    }
+  }
+  return servers;
 }
 
 void VolumeClient::handle_exclusion_refusal() {
@@ -899,15 +914,7 @@ void VolumeClient::handle_exclusion_refusal() {
 
 void VolumeClient::send_stall_report(TimePoint now, Duration age) {
   context_.monitor.watch_chain(record_, age);
-  proto::StalledVolume report;
-  std::uint32_t unreachable_members = 0;
-  for (const proto::Member& member : record_.members()) {
-    unreachable_members <<= 1U;
-    if (context_.monitor.is_unreachable(NodeId{member.server()})) {
-      unreachable_members |= 1U;
-      report.add_unreachable_servers(member.server());
-    }
-  }
+  const std::vector<NodeId> unreachable_members = list_unreachable_members();
   const bool is_slow = has_slow_member();
   const bool has_new_slow_member = !std::exchange(has_reported_slow_member_, is_slow) && is_slow;
   if (std::exchange(reported_unreachable_members_, unreachable_members) == unreachable_members &&
@@ -917,6 +924,10 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
   }
   has_reported_long_stall_ = age >= kStallThreshold + kStallReportInterval;
   next_report_time_ = now + kStallReportInterval;
+  proto::StalledVolume report;
+  for (const NodeId server : unreachable_members) {
+    report.add_unreachable_servers(std::to_underlying(server));
+  }
   report.set_volume_id(get_spec().id());
   report.set_epoch(record_.epoch());
   report.set_stalled_ns(age.count());
@@ -925,7 +936,7 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
     request_count += session.waiting_writes.size() + session.waiting_reads.size();
   }
   report.set_waiting_request_count(request_count);
-  if (age >= kUnexplainedStallAge && unreachable_members == 0) {
+  if (age >= kUnexplainedStallAge && unreachable_members.empty()) {
     *report.mutable_members() = record_.members();
   }
   config_.report_stall(std::move(report));

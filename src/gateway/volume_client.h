@@ -151,6 +151,7 @@ class VolumeClient final : private ClientSession::Handler {
   [[nodiscard]] bool has_slow_member() const;
   bool is_stall_predicted();
   bool try_request_successor(Duration age);
+  std::vector<NodeId> list_unreachable_members();
   void send_stall_report(TimePoint now, Duration age);
   void set_stalled(bool is_stalled);
 
@@ -211,7 +212,7 @@ class VolumeClient final : private ClientSession::Handler {
   TimePoint probe_time_ = TimePoint::min();  // Requests that started earlier need no probes.
   bool has_reported_slow_member_ = false;
   bool has_reported_long_stall_ = false;  // In this epoch; long enough for the leader to act.
-  std::uint32_t reported_unreachable_members_ = 0;  // One bit per member.
+  std::vector<NodeId> reported_unreachable_members_;
 };
 
 }  // namespace catena

@@ -22,13 +22,15 @@ while time.monotonic() < deadline:
 """
 
 
-def measure_median_latencies(clients, round_count):
+def measure_median_latencies(clients, duration_seconds):
     """The clients write alternately, so that the machine's load affects each alike."""
     latencies = {client: [] for client in clients}
-    for client in clients * round_count:
-        start_time = time.monotonic()
-        client.write_data(make_block("A"), 0)
-        latencies[client].append(time.monotonic() - start_time)
+    deadline = time.monotonic() + duration_seconds
+    while time.monotonic() < deadline:
+        for client in clients:
+            start_time = time.monotonic()
+            client.write_data(make_block("A"), 0)
+            latencies[client].append(time.monotonic() - start_time)
         time.sleep(0.005)
     return map(statistics.median, latencies.values())
 
@@ -54,7 +56,7 @@ def test_other_tenant_keeps_its_latency_after_connection_loop(cluster, register_
     assert [process.wait(120) for process in processes] == [0] * 4
     time.sleep(1)  # No client of v exists from here on.
     file_size = (cluster.directory / "data" / "gateway-1" / "clients").stat().st_size
-    baseline_latency, later_latency = measure_median_latencies(clients, 250)
+    baseline_latency, later_latency = measure_median_latencies(clients, 3)
     print(f"baseline_latency={baseline_latency:.4f} later_latency={later_latency:.4f} "
           f"clients_file_size={file_size}")
     assert later_latency < 5 * baseline_latency + 0.002

@@ -5,6 +5,7 @@ import socket
 import ssl
 import struct
 import time
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -78,6 +79,7 @@ def send_options_at_once(address, tls_context, options, hold_seconds):
             # On a slow machine the first negotiations expire before the last ones have begun.
             if time.monotonic() - start_time < NEGOTIATION_TIMEOUT:
                 raise
+            warnings.warn("a negotiation has expired, so this round may miss the trigger")
     time.sleep(0.5)
     for connection, option in zip(connections, options):
         with contextlib.suppress(OSError):

@@ -73,13 +73,14 @@ def test_read_repairs_lost_map_page(start_cluster, gap_count):
 
 
 def wait_for_three_copies(cluster):
-    """Returns False once `volume explain` has shown no new state for IO_TIMEOUT."""
+    """Returns False after 240 s, or once `volume explain` has not changed for IO_TIMEOUT."""
+    deadline = time.monotonic() + 240
     explanations = set()
     while cluster.run_json("volume", "show", VOLUME)["copy_count"] < 3:
         explanations.add(cluster.explain_volume(VOLUME))
         if not wait_until(lambda: cluster.explain_volume(VOLUME) not in explanations
                           or cluster.run_json("volume", "show", VOLUME)["copy_count"] == 3,
-                          IO_TIMEOUT, 1):
+                          IO_TIMEOUT, 1) or time.monotonic() > deadline:
             return False
     return True
 

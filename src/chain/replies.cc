@@ -113,8 +113,8 @@ void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& re
                         .block_count = has_commit_index ? std::uint64_t{commit_index} : block_count,
                         .status = status,
                         .retry_after_ms = get_retry_after_ms(status),
-                        .is_snapshot_hidden = static_cast<std::uint8_t>(is_snapshot_hidden),
-                        .has_commit_index = static_cast<std::uint8_t>(has_commit_index)};
+                        .has_commit_index = static_cast<std::uint8_t>(has_commit_index),
+                        .is_snapshot_hidden = static_cast<std::uint8_t>(is_snapshot_hidden)};
   struct Header {
     ReadReply reply;
     ViewReply view_reply;

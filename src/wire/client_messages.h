@@ -154,9 +154,12 @@ struct ReadReply {
   std::uint64_t block_count = 0;  // With has_commit_index, the replica's commit index instead.
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
+  std::uint8_t unused = 0;  // Versions 0.2.1 and 0.3.0 mark congestion here.
+  // Only for kData, whose block count is that of the request.
+  std::uint8_t has_commit_index : 1 = 0;
   // Only for a ReadView with a snapshot: 1 if only clones may read it, or its since_snapshot_id.
-  std::uint8_t is_snapshot_hidden = 0;
-  std::uint8_t has_commit_index = 0;  // Only for kData, whose block count is that of the request.
+  std::uint8_t is_snapshot_hidden : 1 = 0;
+  std::uint8_t reserved_bits : 6 = 0;
 };
 static_assert(sizeof(ReadReply) == 40);
 

@@ -46,7 +46,7 @@ tolerance, with 4 KiB each way and a sync; and that kept the processors saturate
 | For one second after a notice, no answered probe is repeated, and a late request starts none | The tables above. A slow server is found up to a second later. A second outage in that second is still found in 0.28 s (simulated), because servers probe the members of stalled chains |
 | A stall report names the members that a confirmed exclusion omits | Before, a lone survivor's first request after the closure waited 0.6 s for its third report: 240 to 490 volumes took over 60 ms. The gateway had not probed those members, so it named none |
 | The request for the successor replaces the first report, and a survivor that gives up says so | Not measured alone. Each request had been followed by a report in the next tick |
-| An old member gets its missing records with its Prepare, like a joining one | One round trip less for a fifth to a third of the changes; no time was measured |
+| An old member gets its missing records with its Prepare, like a joining one | One round trip less for a fifth to a third of the changes; no time was measured. **Removed again:** an independent tester (a model) showed that 7 of 15 drains beside large writes then stalled for 420 to 510 ms, against at most 230 ms. By the code, the unrequested reply ends after 1 MiB, which the member may already have, and its retry takes 400 ms. The tester's script judges times, so it is no test of the project |
 
 `bench/mass_fault.py --servers 900 --warm-up 5s --baseline 8s --fault 10s`, on an idle machine with 32 cores, alternately, with all four:
 

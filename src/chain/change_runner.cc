@@ -161,7 +161,7 @@ bool ChangeRunner::takes_part(const Participant& participant) const {
 // A LogReply does not name its base index, and a standby runner's may differ from the leader's.
 bool ChangeRunner::should_send_log(const Participant& participant) const {
   return step_ == Request::PREPARE && !is_standby_ && timeout_count_ == 0 &&
-         coordinator_.get_log()->source == context_.self &&
+         !participant.was_member && coordinator_.get_log()->source == context_.self &&
          get_usable_index(participant.report->status(), get_previous_epoch()) <
              coordinator_.get_log()->last_index;
 }

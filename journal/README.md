@@ -15,10 +15,12 @@ The problem, each option with its numbers, and the choice.
 - [attachments](design/attachments.md): Attachments: who a client is
 - [backfill-congestion](design/backfill-congestion.md): Backfill on a congested network
 - [backfill-streaming](design/backfill-streaming.md): Backfill without a round trip per batch
+- [background-work](design/background-work.md): The work that no request needs
 - [backlog-drain](design/backlog-drain.md): Draining the backlog after a stall
 - [backup-chains](design/backup-chains.md): How an increment knows its base
 - [block-checksum](design/block-checksum.md): A block checksum that guest data cannot cancel
 - [bootstrap](design/bootstrap.md): An empty metadata store waits for a command
+- [brief-pauses](design/brief-pauses.md): Brief pauses of healthy hosts
 - [build-and-test-times](design/build-and-test-times.md): Build and test times
 - [capacity-simulator](design/capacity-simulator.md): A simulator with capacity
 - [chain-change](design/chain-change.md): One etcd write and two flushes per chain change
@@ -33,6 +35,7 @@ The problem, each option with its numbers, and the choice.
 - [config-rollback](design/config-rollback.md): Detecting a rolled-back config store
 - [config-throughput](design/config-throughput.md): Chain changes per second
 - [configuration-files](design/configuration-files.md): Configuration files and credentials
+- [cost-of-a-wake-up](design/cost-of-a-wake-up.md): The cost of one wake-up
 - [coverage-and-repair](design/coverage-and-repair.md): What a replica covers, and how a damaged block is repaired
 - [credential-rotation](design/credential-rotation.md): Rotating a credential beside running machines
 - [data-path-trade-offs](design/data-path-trade-offs.md): Trade-offs of the data path
@@ -57,6 +60,7 @@ The problem, each option with its numbers, and the choice.
 - [gateway-retries](design/gateway-retries.md): Holding guest I/O through faults
 - [gateway-threads-and-reads](design/gateway-threads-and-reads.md): Gateway threads, and which member serves reads
 - [guest-view](design/guest-view.md): What guests experience, in status
+- [heal-cost](design/heal-cost.md): What a heal costs, and what sets its duration
 - [host-setup](design/host-setup.md): Mount points and the gateway's user
 - [image-import](design/image-import.md): Imports that are right or refused
 - [load-generator](design/load-generator.md): The load generator
@@ -69,6 +73,7 @@ The problem, each option with its numbers, and the choice.
 - [node-authentication](design/node-authentication.md): Authentication between nodes
 - [nvme-target](design/nvme-target.md): The NVMe/TCP target
 - [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
+- [outage-onset](design/outage-onset.md): The first second of a mass outage
 - [outage-verdict-limits](design/outage-verdict-limits.md): Blips, a new leader, and what the outage verdict still misses
 - [outage-verdict](design/outage-verdict.md): One verdict on a mass outage, by polls
 - [ownership-in-the-gateway](design/ownership-in-the-gateway.md): Ownership in the gateway
@@ -122,12 +127,14 @@ Measurements and reviews of the whole system.
 - [drills-at-d712349](reports/drills-at-d712349.md): The drills on one machine at `d712349`
 - [figures-of-0.3.0](reports/figures-of-0.3.0.md): Measuring 0.3.0 beside Ceph
 - [figures-of-earlier-releases](reports/figures-of-earlier-releases.md): The figures of 0.1.0 and 0.2.0
+- [full-zone-of-0.4.0](reports/full-zone-of-0.4.0.md): The full zone with 0.3.0 and 0.4.0
 - [independent-check-of-0.3.0](reports/independent-check-of-0.3.0.md): The independent check of version 0.3.0
 - [independent-check](reports/independent-check.md): An independent check of the promises
 - [long-checks](reports/long-checks.md): Results of the checks that `make test` does not run
 - [ownership-on-real-processes](reports/ownership-on-real-processes.md): An attempt to break ownership on real processes
 - [performance-limits](reports/performance-limits.md): What bounds the missed targets
 - [promise-3-on-separate-machines](reports/promise-3-on-separate-machines.md): Promise 3 and a power loss on separate machines
+- [review-of-changed-checks-2](reports/review-of-changed-checks-2.md): Second review of changed checks
 - [review-of-changed-checks](reports/review-of-changed-checks.md): Review of changed checks
 - [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release
 - [separate-machines](reports/separate-machines.md): From one machine to the full zone
@@ -145,6 +152,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [abandoned-replica-at-the-gap-limit](bugs/abandoned-replica-at-the-gap-limit.md): A replica of an abandoned change kept the only spare server out of its chain
 - [abandoned-work](bugs/abandoned-work.md): The faults of abandoned work
 - [abandoned-write-beside-open-connection](bugs/abandoned-write-beside-open-connection.md): An abandoned write followed a later one of an open connection
+- [abandoned-write-in-a-proxy](bugs/abandoned-write-in-a-proxy.md): A write that a proxy holds follows the first write of the next connection (open)
 - [access-that-was-only-documented](bugs/access-that-was-only-documented.md): Four kinds of access that the manual only warned of
 - [added-server-in-every-chain](bugs/added-server-in-every-chain.md): An added server was in every new chain
 - [advice-for-unreadable-holder](bugs/advice-for-unreadable-holder.md): `volume explain` advised removing the last holder of a block
@@ -157,6 +165,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [attach-selected-lost-client](bugs/attach-selected-lost-client.md): `volume attach` selected a remote client that no longer existed
 - [backfill-from-a-discarded-state](bugs/backfill-from-a-discarded-state.md): A replica that was backfilled from a discarded state passed as merely behind
 - [backlog-starvation](bugs/backlog-starvation.md): A connection's first write waited for as long as a sibling read
+- [blank-disk-outdated-the-original](bugs/blank-disk-outdated-the-original.md): A missed server's blank disk made its original stale
 - [blank-etcd-member-asks-itself](bugs/blank-etcd-member-asks-itself.md): A blank etcd member blamed its own address
 - [blocked-beside-free-space](bugs/blocked-beside-free-space.md): A volume stayed at two copies in a zone that was 69% full
 - [blocked-drain-restart](bugs/blocked-drain-restart.md): A restart during a blocked drain left two copies
@@ -169,6 +178,8 @@ The symptom, the cause and the fix, or why there is none yet.
 - [cinder-connections-shared-an-export](bugs/cinder-connections-shared-an-export.md): Connections of one host inherited or ended each other's export
 - [cinder-disagreed-after-stall](bugs/cinder-disagreed-after-stall.md): Cinder recorded a failure for a change that took effect
 - [cinder-sparse-copy](bugs/cinder-sparse-copy.md): The driver allowed a sparse copy through encryption
+- [client-between-check-and-deletion](bugs/client-between-check-and-deletion.md): A client that started during an unforced deletion lost its volume
+- [clients-of-one-proxy](bugs/clients-of-one-proxy.md): Open: the clients of one local proxy write together
 - [clone-depth-counts-flattened-ancestors](bugs/clone-depth-counts-flattened-ancestors.md): A clone with 2 ancestors was refused as having 10
 - [clone-described-without-its-parent](bugs/clone-described-without-its-parent.md): A clone was described without looking at its parent
 - [close-after-disconnect](bugs/close-after-disconnect.md): Requests before `NBD_CMD_DISC` were dropped
@@ -258,6 +269,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [former-name-opened-renamed-volume](bugs/former-name-opened-renamed-volume.md): A former name opened the renamed volume
 - [fsck-omitted-findings](bugs/fsck-omitted-findings.md): `fsck` passed a destroyed block 0, and lost its report to one bad store
 - [full-member-with-a-late-status](bugs/full-member-with-a-late-status.md): The last step of a move recorded a full member as partial
+- [full-store-outside-its-chain](bugs/full-store-outside-its-chain.md): A store that 0.3.0 has filled stays full if it has left its chain (open)
 - [full-stores](bugs/full-stores.md): A brief fault on full stores
 - [gap-in-an-overload](bugs/gap-in-an-overload.md): An overload was taken for a mass outage
 - [gap-limit-on-a-new-disk](bugs/gap-limit-on-a-new-disk.md): A new copy went again and again to a server that refused it
@@ -316,6 +328,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [loopback-listen-address](bugs/loopback-listen-address.md): A server listened on 127.0.1.1 and never registered
 - [lost-block-affects-a-whole-clone](bugs/lost-block-affects-a-whole-clone.md): One lost block, or a lost parent, affected a whole clone
 - [lost-client-id](bugs/lost-client-id.md): The loss of the `clients` file lifted a fence
+- [lost-clients-file](bugs/lost-clients-file.md): The loss of the file of clients stopped the running machines
 - [lost-confirmation](bugs/lost-confirmation.md): `volume confirm` succeeded before it had any lasting effect
 - [lost-page-beyond-end](bugs/lost-page-beyond-end.md): A lost map page made blocks beyond the volume's end unreadable
 - [lost-parent-cannot-be-deleted](bugs/lost-parent-cannot-be-deleted.md): A parent without replicas could not be deleted
@@ -325,6 +338,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [merged-rollbacks](bugs/merged-rollbacks.md): A ninth rollback that made a valid replica divergent
 - [message-sizes](bugs/message-sizes.md): Messages that outgrew their limit
 - [metadata-overflow](bugs/metadata-overflow.md): Writes and trims exhausted a store's metadata areas
+- [migrated-outdated-machine](bugs/migrated-outdated-machine.md): Migrating an outdated machine let it write again
 - [misleading-status](bugs/misleading-status.md): Status that misled an operator
 - [missed-revocations](bugs/missed-revocations.md): A revoked credential outlasted 1,024 later revocations
 - [missed-servers-in-memory](bugs/missed-servers-in-memory.md): What a forced rebuild had missed was known only in parts
@@ -338,6 +352,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [no-alert-after-rebuild](bugs/no-alert-after-rebuild.md): Two critical states after a rebuild raised no alert
 - [not-found-after-timeout](bugs/not-found-after-timeout.md): The revocation of a mistyped identity exited 0
 - [nvme-waits-exceeded-timeout](bugs/nvme-waits-exceeded-timeout.md): Waits of NVMe commands outlasted Linux's timeout
+- [offsets-of-lost-writes](bugs/offsets-of-lost-writes.md): A block whose last write is lost reads as older data
 - [old-disks](bugs/old-disks.md): Old disks that discarded acknowledged writes
 - [open-limits-of-recovery](bugs/open-limits-of-recovery.md): Open: where recovery still misses a promise
 - [orphaned-reads-of-a-parent](bugs/orphaned-reads-of-a-parent.md): Reads of snapshots and parents outlived their clients
@@ -354,6 +369,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [polling-of-exited-clients](bugs/polling-of-exited-clients.md): A gateway polled for every volume that it had ever served
 - [probe-aliasing](bugs/probe-aliasing.md): Probes missed a server's periodic pauses
 - [proxy-close](bugs/proxy-close.md): An orderly close lifted the fence of a remote TLS client
+- [races-in-tests](bugs/races-in-tests.md): Tests that failed now and then
 - [raised-hold-down](bugs/raised-hold-down.md): A raised hold-down was reported but ignored
 - [read-errors-in-recovery](bugs/read-errors-in-recovery.md): Recovery misjudged two read errors
 - [read-only-at-head](bugs/read-only-at-head.md): A read-only volume acknowledged writes
@@ -376,6 +392,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [removal-of-a-failed-store](bugs/removal-of-a-failed-store.md): `server remove` gave up the last copy on a failed store without `--force`
 - [removal-of-a-partial-holder](bugs/removal-of-a-partial-holder.md): `server remove` gave up the only copy of writes without `--force`
 - [removal-of-the-only-intact-block](bugs/removal-of-the-only-intact-block.md): `server remove` gave up the only intact copy of a block without `--force`
+- [removed-gateway-after-a-rebuild](bugs/removed-gateway-after-a-rebuild.md): A removed gateway was reported again after a rebuild
 - [removed-gateway-in-volume-health](bugs/removed-gateway-in-volume-health.md): A removed gateway kept its volumes unhealthy
 - [renamed-child](bugs/renamed-child.md): A forked child that changed its name fenced its parent
 - [repair-coverage-limit](bugs/repair-coverage-limit.md): A repair reply listed only 9 intervals
@@ -410,6 +427,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [reused-generations](bugs/reused-generations.md): A rollback assigned session generations twice
 - [revert-refused-beside-a-dead-server](bugs/revert-refused-beside-a-dead-server.md): After 16 reverts in its life, one dead server blocked a volume's next one
 - [revert-released-silent-owner](bugs/revert-released-silent-owner.md): Repeated reverts released a running owner
+- [revocation-missed-snapshot-reader](bugs/revocation-missed-snapshot-reader.md): An unforced revocation stopped a snapshot's reader on a silent gateway
 - [revocation-not-in-force](bugs/revocation-not-in-force.md): `credential revoke` reported success while the credential still worked
 - [revocation-on-stale-reports](bugs/revocation-on-stale-reports.md): A revocation trusted a silent gateway, and overlooked a deleted volume
 - [salvage-after-forced-rebuild](bugs/salvage-after-forced-rebuild.md): A salvage discarded the copies on servers that a rebuild had missed
@@ -426,6 +444,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [sealed-chain-in-config-outage](bugs/sealed-chain-in-config-outage.md): A config outage stalled chains whose members were all healthy
 - [sealed-chain-kept-refusing-member](bugs/sealed-chain-kept-refusing-member.md): An idle volume stayed sealed beside three full copies
 - [second-connection](bugs/second-connection.md): A second connection ended the session of a fenced QEMU
+- [second-gateway-of-a-host](bugs/second-gateway-of-a-host.md): An outdated process wrote through another gateway of its host
 - [second-member-without-space](bugs/second-member-without-space.md): A volume kept one copy although another could have given one up
 - [session-backlog](bugs/session-backlog.md): Closed connections piled up as sessions
 - [shared-session](bugs/shared-session.md): A QEMU with a cookie base shared a session, and overwrote a newer writer
@@ -442,7 +461,9 @@ The symptom, the cause and the fix, or why there is none yet.
 - [slow-restart-of-a-store-that-looks-full](bugs/slow-restart-of-a-store-that-looks-full.md): A store that looked full took 24 s to restart
 - [slow-source](bugs/slow-source.md): A copy from saturated disks made almost no progress
 - [snapshot-beside-unheard-member](bugs/snapshot-beside-unheard-member.md): An idle volume took no snapshot beside a dead member
+- [snapshot-reads-during-an-upgrade](bugs/snapshot-reads-during-an-upgrade.md): A new gateway took the snapshots of 0.3.0's servers for deleted
 - [snapshots-after-a-rollback](bugs/snapshots-after-a-rollback.md): A rollback brought back a deleted snapshot with older blocks, and discarded others in silence
+- [snapshots-of-trimmed-blocks](bugs/snapshots-of-trimmed-blocks.md): `status` missed snapshots of trimmed blocks, and blamed snapshots for new blocks
 - [spec-missed-by-rebuild](bugs/spec-missed-by-rebuild.md): A forced rebuild shrank a volume for good
 - [spread-tombstone](bugs/spread-tombstone.md): A merged tombstone that spread over written blocks
 - [stale-read-of-snapshots-crashes-the-leader](bugs/stale-read-of-snapshots-crashes-the-leader.md): One stale read crashed the config leader
@@ -450,6 +471,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [standby-change-with-partial-members](bugs/standby-change-with-partial-members.md): A config outage stalled a change with two partial members
 - [start-id](bugs/start-id.md): An older remote TLS client without a cookie base overwrote the current writer
 - [start-returns-before-admin-api](bugs/start-returns-before-admin-api.md): `dev start` returned before the admin API listened
+- [starved-host-verdicts](bugs/starved-host-verdicts.md): Live hosts that lacked processor time were declared unreachable
 - [starved-host-without-a-peak](bugs/starved-host-without-a-peak.md): A starved host was taken for a slow server
 - [starved-test-commands](bugs/starved-test-commands.md): Commands of parallel tests got a follower's answer
 - [status-after-election](bugs/status-after-election.md): A new leader said `ok` while guests waited
@@ -479,15 +501,19 @@ The symptom, the cause and the fix, or why there is none yet.
 - [unidentified-client](bugs/unidentified-client.md): A lack of file descriptors lifted a fence
 - [unknown-attachment](bugs/unknown-attachment.md): `volume delete` removed a running machine's disk without `--force`
 - [unknown-name-from-a-follower](bugs/unknown-name-from-a-follower.md): A cut-off config follower said that a volume did not exist
+- [unreachable-after-a-hung-disk](bugs/unreachable-after-a-hung-disk.md): A server stayed unreachable after its disk had recovered
+- [unread-first-write](bugs/unread-first-write.md): The unread first write of an exited client outdated a successor on another gateway
 - [unreadable-map-page](bugs/unreadable-map-page.md): Seconds of read errors destroyed intact data
 - [unreadable-pages-filled-a-store](bugs/unreadable-pages-filled-a-store.md): The repair of unreadable map pages filled a store for good
 - [unrecorded-rollback](bugs/unrecorded-rollback.md): Discarded writes that returned after the upgrade from 0.1.0
 - [unrecorded-snapshots-after-upgrade](bugs/unrecorded-snapshots-after-upgrade.md): The loss of a snapshot that 0.3.0 had made went unreported
+- [unrelated-daemon](bugs/unrelated-daemon.md): An unrelated daemon was taken for the fork of a killed client
 - [unreported-waits](bugs/unreported-waits.md): `status` missed requests that waited
 - [unverified-format-1-replica](bugs/unverified-format-1-replica.md): Discarded writes of 0.1.0 returned through a merge
 - [update-after-forced-rebuild](bugs/update-after-forced-rebuild.md): A returning server undid an update that followed a forced rebuild
 - [upgrade-from-format-3](bugs/upgrade-from-format-3.md): The stores of 0.3.0 did not open, and its servers dropped lone reads
 - [urgent-copy-behind-drain](bugs/urgent-copy-behind-drain.md): A volume with one copy waited for a whole drain
+- [verdict-after-a-hot-volume](bugs/verdict-after-a-hot-volume.md): A server was found slow just after its load had ended
 - [vhd-import](bugs/vhd-import.md): Differencing and fixed VHDs were imported with wrong content
 - [vhd-size](bugs/vhd-size.md): The import of a VHD dropped its end
 - [wait-ignored-gateways](bugs/wait-ignored-gateways.md): `status --wait` succeeded while a gateway's guests waited

@@ -19,7 +19,7 @@ No fix was timed by itself.
 **The heal is about 2 s slower in every run, and the idle zone uses 3% more CPU.** The median of the main number is 18% higher, but the host took more time from all three newer runs, and the best of them
 equals the best older one. So these runs do not show whether the fixes moved it. We do not know why the closed loop is faster.
 
-Suspects for the heal, none of them profiled: the probe before an exclusion's first seal, the status that each new client causes, and the check of slots in placement.
+A [later comparison](../design/heal-cost.md#the-fixes-did-not-slow-the-heal) did not repeat the slower heal, which followed the stolen time.
 Both versions miss the drill's `resume` and `untouched_latency`.
 
 **Later runs did not confirm the slower heal:** it follows the time that the host takes away ([heal-cost.md](../design/heal-cost.md)).

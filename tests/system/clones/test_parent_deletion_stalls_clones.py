@@ -32,5 +32,6 @@ def test_clone_reads_after_deletion_of_its_parent(cluster, options):
 
     result = cluster.run_process("volume", "delete", "parent", *options)
 
+    require_condition(result.returncode in (0, 1), result.stderr)
     is_readable = reader.read_data(BLOCKS[2]) == PARENT_BLOCK
     assert is_readable, result.stderr + cluster.explain_volume("clone")

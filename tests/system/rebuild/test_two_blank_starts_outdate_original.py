@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 
-from harness import HELD_REQUEST_TIMEOUT
+from harness import IO_TIMEOUT
 from metadata_support import (fill_volume, rebuild_metadata_store, replace_metadata_store,
                               require_server_count, wait_for_stamps)
 
@@ -42,5 +42,5 @@ def test_original_disks_resume_the_volume(cluster, blank_start_count):
     wait_for_stamps(cluster)
     rebuild_metadata_store(cluster)
 
-    machine = cluster.start_qemu(cluster.get_qemu_arguments("v"), timeout=HELD_REQUEST_TIMEOUT)
+    machine = cluster.start_qemu(cluster.get_qemu_arguments("v"), timeout=IO_TIMEOUT)
     assert machine.read_character() == "A", cluster.explain_volume("v")

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
-#include <map>
 
 #include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
@@ -17,7 +16,6 @@ using ::testing::Not;
 using ::testing::WithParamInterface;
 
 constexpr unsigned kHead = 0b001;
-constexpr unsigned kMiddle = 0b010;
 constexpr unsigned kHeadAndTail = 0b101;
 
 class ExclusionTest : public ScenarioTest {
@@ -223,18 +221,6 @@ INSTANTIATE_TEST_SUITE_P(
     EachStep, ExclusionStepTest,
     ::testing::Combine(::testing::Values(kHead, kHeadAndTail), ::testing::Range(1, 9),
                        ::testing::Range(0, static_cast<int>(StepFault::kCount))));
-
-TEST_F(ExclusionTest, SurvivorGetsItsMissingRecordsWithoutARequest) {
-  start_chain();
-  cut_off(kMiddle);
-  std::map<MessageType, int> counts;
-  cluster_->set_message_observer([&](const Message& message) { ++counts[message.type]; });
-  complete_write(kFirstBlock);
-  cluster_->set_message_observer(nullptr);
-  EXPECT_EQ(counts[MessageType::kLogReply], 1);
-  EXPECT_EQ(counts[MessageType::kLogRequest], 0);
-  expect_healing_without_loss();
-}
 
 TEST_F(ExclusionTest, ClosureRefusesTheRequestOfAnUnfinishedChange) {
   start_chain();

@@ -23,3 +23,8 @@ A [later comparison](../design/heal-cost.md#the-fixes-did-not-slow-the-heal) did
 Both versions miss the drill's `resume` and `untouched_latency`.
 
 **Later runs did not confirm the slower heal:** it follows the time that the host takes away ([heal-cost.md](../design/heal-cost.md)).
+
+## Against the release
+
+The later speed changes were each timed against this code, and lowered the p99 from about 330 ms to about 220 ms. Only the last benchmark, in [performance.md](../../docs/performance.md#a-mass-fault-on-one-machine), started from 0.3.0.
+It had 315, 134 and 193 ms against 127, 159 and 176 ms, and a resume p99 of 0.48 to 0.58 s. So the code between the two had been slower at the onset than the release, and most of the gain only won that back. Comparing with the release first would have shown it.

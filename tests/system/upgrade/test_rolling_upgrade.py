@@ -8,7 +8,7 @@ import threading
 import pytest
 
 from harness import (BLOCK_SIZE, CATENA_0_2_1_BINARY, CATENA_0_3_0_BINARY, CATENA_BINARY,
-                     COMMAND_TIMEOUT, CONFIG_NODES, CURRENT_FORMAT)
+                     COMMAND_TIMEOUT, CONFIG_NODES, CURRENT_FORMAT, make_block)
 from metadata_support import wait_for_status
 
 SERVERS = [f"storage-{number}" for number in (1, 2, 3, 4)]
@@ -61,6 +61,27 @@ def assert_new_volume_works(cluster, name, gateway):
     cluster.run_command("volume", "delete", name, "--force")
 
 
+def create_image_with_clone(cluster):
+    cluster.run_command("volume", "create", "image", "--size", "1M")
+    with cluster.connect("image") as handle:
+        handle.pwrite(make_block("S") * 2, 0)
+        cluster.run_command("snapshot", "create", "image@base")
+        handle.pwrite(make_block("L"), 0)
+    cluster.run_command("volume", "clone", "image@base", "clone")
+    with cluster.connect("clone") as handle:
+        handle.pwrite(make_block("C"), BLOCK_SIZE)
+
+
+def assert_snapshots_and_clone_work(cluster, snapshot_name):
+    cluster.run_command("snapshot", "create", f"clone@{snapshot_name}")
+    expected_content = {"image": "LS", "image@base": "SS", "clone": "SC",
+                        f"clone@{snapshot_name}": "SC"}
+    for (export, characters), gateway in itertools.product(expected_content.items(), GATEWAYS):
+        with cluster.connect(export, gateway) as handle:
+            assert handle.pread(2 * BLOCK_SIZE, 0) == b"".join(map(make_block, characters)), (
+                f"export={export} gateway={gateway}")
+
+
 @pytest.mark.parametrize("order", NODE_ORDERS)
 @pytest.mark.parametrize("old_binary", [CATENA_0_2_1_BINARY, CATENA_0_3_0_BINARY],
                          ids=["0.2.1", "0.3.0"])
@@ -76,6 +97,9 @@ def test_guests_and_fences_outlast_a_rolling_upgrade(start_cluster, old_binary, 
     if old_binary == CATENA_0_3_0_BINARY:
         cluster.run_command("volume", "handover", "moved", "gateway-2")
     live_machine.write_block("B")
+    has_snapshots = old_binary == CATENA_0_3_0_BINARY
+    if has_snapshots:
+        create_image_with_clone(cluster)
 
     cluster.binary = CATENA_BINARY
     old_nodes = {node for node in NODE_ORDERS[order] if not node.startswith("etcd")}
@@ -91,12 +115,16 @@ def test_guests_and_fences_outlast_a_rolling_upgrade(start_cluster, old_binary, 
                 restart_node(cluster, node)
                 old_nodes.discard(node)
                 assert_new_volume_works(cluster, node, gateway)
+                if has_snapshots:
+                    assert_snapshots_and_clone_work(cluster, node)
             assert wait_for_status(
                 cluster, lambda status: status["config"]["format"] == CURRENT_FORMAT)
             # These nodes read what they have stored in the new format.
             for node in (cluster.get_chain("a")[0], cluster.get_chain("moved")[0], *GATEWAYS):
                 restart_node(cluster, node)
             assert_new_volume_works(cluster, "last", GATEWAYS[0])
+            if has_snapshots:
+                assert_snapshots_and_clone_work(cluster, "last")
         finally:
             stop_event.set()
         for load in loads:

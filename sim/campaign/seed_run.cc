@@ -58,6 +58,7 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   options.forward_after_sync_share = random.draw_choice({0.0, 0.0, 0.5, 1.0, 1.0});
   options.maximum_disk_latency = random.draw_choice<Duration>({50us, 300us, 3ms});
   options.maximum_clock_drift = random.draw_choice({0.0, 0.001, 0.05});
+  options.has_random_wakeups = random.draw_chance(0.5);
   options.network = {.maximum_latency = random.draw_choice<Duration>({50us, 500us}),
                      .delay_probability = random.draw_choice({0.0, 0.002, 0.03}),
                      .maximum_delay = random.draw_choice<Duration>({5ms, 50ms, 300ms}),
@@ -68,7 +69,8 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   options.server_bandwidth = random.draw_choice({256 * kKiB, kMiB, 64 * kMiB});
   options.zone_bandwidth = options.server_bandwidth * random.draw_choice({1, 4});
   options.replace_delay = random.draw_choice<Duration>({500ms, 3s, 10min});
-  options.initial_format = random.draw_chance(0.15) ? Format::k2 : kMaxFormat;
+  options.initial_format =
+      random.draw_chance(0.2) ? random.draw_choice({Format::k2, Format::k3}) : kMaxFormat;
   // Progress at a bound needs space for a backfill, which the space oracle does not model.
   if (options.capacity_blocks == kLargeCapacityBlocks) {
     options.limits = {.max_gap_count = random.draw_choice({1UL, 2UL, options.limits.max_gap_count}),

@@ -125,6 +125,9 @@ void Cluster::start_node(NodeId id) {
   const double drift = options_.maximum_clock_drift * world_.get_random().draw_choice({-1, 0, 1});
   node.process = std::make_unique<Process>(network_, id, node.address, 1 + drift);
   SimulatedLoop& loop = node.process->get_loop();
+  if (options_.has_random_wakeups) {
+    loop.enable_random_wakeups();
+  }
   Transport& transport = node.process->get_transport();
   const std::vector<NodeId> config_nodes = list_nodes(Role::kConfig);
   for (const NodeId config_node : config_nodes) {

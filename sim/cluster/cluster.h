@@ -36,7 +36,8 @@ struct ClusterOptions {
   Duration lease_duration = StorageOptions().lease_duration;
   double forward_after_sync_share = 0;  // Of the storage processes.
   Duration maximum_disk_latency = 200us;
-  double maximum_clock_drift = 0;  // Each process runs up to this share fast or slow.
+  double maximum_clock_drift = 0;   // Each process runs up to this share fast or slow.
+  bool has_random_wakeups = false;  // See SimulatedLoop::enable_random_wakeups.
   NetworkOptions network;
   MetadataOptions metadata;
   std::uint64_t zone_bandwidth = 16 * kMiB;
@@ -44,7 +45,7 @@ struct ClusterOptions {
   Duration replace_delay = 10min;
   ReplicaLimits limits;
   std::uint64_t min_excluded_replica_count = std::numeric_limits<std::uint64_t>::max();
-  // With k2 the format gate stays closed until Cluster::upgrade_config_replicas.
+  // Below kMaxFormat, the format gate stays closed until Cluster::upgrade_config_replicas.
   Format initial_format = kMaxFormat;
   bool is_tracing = false;
 };

@@ -53,10 +53,11 @@ TimerId SimulatedLoop::start_timer(Duration delay, Callback callback) {
   return add_event(get_world_time() + world_delay, true, std::move(callback));
 }
 
-// As in a process that nothing else wakes.
-TimerId SimulatedLoop::start_deferrable_timer(Duration /*min_delay*/, Duration max_delay,
+TimerId SimulatedLoop::start_deferrable_timer(Duration min_delay, Duration max_delay,
                                               Callback callback) {
-  return start_timer(max_delay, std::move(callback));
+  return start_timer(
+      has_random_wakeups_ ? world_.get_random().draw_duration(min_delay, max_delay) : max_delay,
+      std::move(callback));
 }
 
 void SimulatedLoop::post(Duration world_time, Callback callback) {

@@ -50,6 +50,8 @@ class SimulatedLoop final : public EventLoop {
   // Makes the loop wait for a random time up to `delay` after each iteration, like a process that
   // competes for its CPU.
   void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
+  // Runs each deferrable timer at a random time of its range instead of at the latest.
+  void enable_random_wakeups() { has_random_wakeups_ = true; }
   ProcessorCosts& get_costs() { return costs_; }
   // Advances this process's clock by `duration`, and delays its next iteration until then.
   void consume_processor(Duration duration);
@@ -100,6 +102,7 @@ class SimulatedLoop final : public EventLoop {
   Duration consumed_time_{0};
   std::optional<std::chrono::steady_clock::time_point> measurement_start_time_;
   Duration wakeup_time_ = Duration::max();
+  bool has_random_wakeups_ = false;
   bool is_stopped_ = false;
   std::uint64_t event_count_ = 0;
   std::vector<Event> events_;  // A min-heap that may contain cancelled events.

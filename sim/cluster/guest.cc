@@ -142,8 +142,9 @@ void Guest::handle_lookup(const Result<proto::VolumeSpec>& spec) {
       get_ownership().finish_open(client_, volume_.checker.take_tick(), is_version_2);
       run_on_gateway(0ns, [this] { handle_open(); });
     });
-  } else if (spec.error().code == ErrorCode::kNotFound &&
-             volume_.expected_errors.contains(IoStatus::kDeleted)) {
+  } else if (spec.error().code == ErrorCode::kNotFound) {
+    require(volume_.expected_errors.contains(IoStatus::kDeleted), "lookup: {} is not found on {}",
+            volume_.name, gateway_.id);
     is_deleted_ = true;
   } else {
     run_on_gateway(kReconnectDelay, [this] { connect(); });

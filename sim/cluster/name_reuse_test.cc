@@ -74,6 +74,25 @@ TEST_F(NameReuseTest, DeposedLeaderDoesNotGiveANewClientTheDeletedVolume) {
   expect_new_guest_to_write();
 }
 
+TEST_F(NameReuseTest, DeposedLeaderDoesNotDenyAVolumeThatItsSuccessorHasCreated) {
+  start_with_volume();
+  const NodeId leader = cluster_->get_metadata_cluster().get_leader();
+  // This commit renews its authority.
+  ASSERT_TRUE(execute_admin_request(
+      *cluster_, parse_admin_request("create_volume { name: 'other' size_bytes: 4096 }")));
+  for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
+    cluster_->get_network().partition(leader, node);
+  }
+  cluster_->get_network().partition(leader, kMetadataNode);
+  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+    cluster_->get_network().partition(leader, server);
+  }
+  cluster_->get_metadata_cluster().depose_leader();
+  workload_->create_volume(kVolumeBlocks, {kSecondGateway}, {});
+  workload_->wait_until_idle("creation");
+  expect_new_guest_to_write();
+}
+
 // The parameter is whether the leader changes before the deletion.
 class UnheardDrainTest : public NameReuseTest, public testing::WithParamInterface<bool> {};
 

@@ -105,9 +105,9 @@ void Catalog::reserve_name(VolumeId id, const ServerList& last_members) {
 }
 
 Result<bool> Catalog::is_name_released(const std::string& name, TimePoint wait_start_time) {
-  // A deposed leader may still confirm lookups of the old volume. The factor covers clock drift.
-  if (term > 1 && get_time() < start_time + (2 * kAuthorityDuration) &&
-      deleted_names_.contains(name)) {
+  // A deposed leader may still answer that `name` is unknown, or has its former volume.
+  if (term > 1 &&
+      get_time() - start_time < kAuthorityDuration * (1 + kMaxClockDrift) / (1 - kMaxClockDrift)) {
     return false;
   }
   if (former_names_.contains(name)) {

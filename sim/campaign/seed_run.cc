@@ -31,6 +31,7 @@ constexpr std::uint64_t kReserveCheckInterval = 32;  // In seeds.
 constexpr Duration kFailoverTimeout = 20s;
 // The timeouts of a first access and of a silent owner, on a clock that is 5% slow.
 constexpr Duration kHostLossTimeout = 35s;
+constexpr Duration kWriteHoldTimeout = 60s;
 constexpr Duration kSettlingDelay = 2s;  // Until every commit is durable and confirmed.
 
 ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_options) {
@@ -480,16 +481,24 @@ class SeedRun {
   }
 
   void complete_operations() {
-    const Duration deadline = world_.get_time() + (2 * kLivenessTimeout);
+    Duration deadline = world_.get_time() + (2 * kLivenessTimeout);
     while (workload_.get_success_count() < kMinOperationCount) {
-      require(world_.get_time() < deadline, "liveness: only {} operations succeeded",
-              workload_.get_success_count());
+      const Duration start_time = world_.get_time();
+      const std::uint64_t success_count = workload_.get_success_count();
+      const std::uint64_t refusal_count = workload_.get_refusal_count();
+      require(start_time < deadline, "liveness: only {} operations succeeded", success_count);
       for (int round = 0; round < 20 && workload_.get_success_count() < kMinOperationCount;
            ++round) {
         queue_burst();
         world_.run_for(random_.draw_duration(0ms, 30ms));
       }
       wait_for_guests("liveness after the faults");
+      // The documented wait of a competing client's write does not count.
+      if (workload_.get_success_count() > success_count &&
+          workload_.get_refusal_count() > refusal_count &&
+          world_.get_time() - start_time >= kWriteHoldTimeout) {
+        deadline += kWriteHoldTimeout;
+      }
     }
     wait_for_guests("liveness after the faults");
     workload_.start_full_reads();

@@ -537,7 +537,8 @@ bool CloneWorkload::is_blocked_by_space_reserve() const {
   return !is_idle() &&
          std::ranges::any_of(cluster_.get_metadata().get_volumes(), [this](const auto& entry) {
            const proto::Volume& volume = entry.second.volume();
-           return (views_.contains(volume.spec().name()) || volume.spec().is_hidden()) &&
+           return (views_.contains(volume.spec().name()) || volume.spec().is_hidden() ||
+                   volume.epoch() == 0) &&
                   !volume.is_deleted() && is_volume_blocked(cluster_, volume);
          });
 }

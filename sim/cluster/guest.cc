@@ -335,6 +335,7 @@ void Guest::finish_operation(Tick tick, Interval sectors, IoStatus status) {
   if (status == IoStatus::kNotOwner) {
     count_probe("sim.write_refused");
     was_refused_ = true;
+    ++refusal_count_;
   }
   --pending_count_;
   last_status_ = status;

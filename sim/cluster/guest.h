@@ -57,6 +57,7 @@ class Guest {
   [[nodiscard]] GuestVolume& get_volume() const { return volume_; }
   OperationMix& get_mix() { return mix_; }
   [[nodiscard]] std::uint64_t get_success_count() const { return success_count_; }
+  [[nodiscard]] std::uint64_t get_refusal_count() const { return refusal_count_; }
   [[nodiscard]] IoStatus get_last_status() const { return last_status_; }
   [[nodiscard]] bool has_exited() const { return has_exited_; }
   [[nodiscard]] bool has_started_write() const { return has_started_write_; }
@@ -134,6 +135,7 @@ class Guest {
   std::uint64_t pending_count_ = 0;
   std::uint64_t pending_write_count_ = 0;
   std::uint64_t success_count_ = 0;
+  std::uint64_t refusal_count_ = 0;
   IoStatus last_status_ = IoStatus::kOk;
   Lifetime connection_lifetime_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/catalog/volume_records.h"
+#include "recovery/types.h"
 #include "wire/grant.h"
 
 namespace catena::sim {
@@ -50,6 +51,11 @@ std::int64_t count_free_blocks(Cluster& cluster, const Node& node, VolumeId volu
 bool is_volume_blocked(Cluster& cluster, const proto::Volume& volume) {
   const VolumeId id = volume.spec().id();
   std::vector<const Node*> candidates = list_usable_servers(cluster, volume);
+  if (volume.epoch() == 0) {
+    return std::ranges::count_if(candidates, [&](const Node* node) {
+             return count_free_blocks(cluster, *node, id) > 0;
+           }) < std::ptrdiff_t{kCopyCount};
+  }
   const Node* full_member = nullptr;
   for (const proto::Member& member : volume.members()) {
     const Node& node = cluster.get_node(NodeId{member.server()});

@@ -8,7 +8,7 @@ namespace catena::sim {
 // space reserve on no server. It judges by the stores, the writes that were sent and the committed
 // log, not by the config service's reports.
 [[nodiscard]] bool is_blocked_by_space_reserve(Cluster& cluster, Workload& workload);
-// Returns whether `volume` needs such an allocation.
+// Returns whether `volume` needs such an allocation, or is new and lacks three servers with space.
 [[nodiscard]] bool is_volume_blocked(Cluster& cluster, const proto::Volume& volume);
 
 // Returns how many slots of its store the replicas and snapshots on `server` may take once their

@@ -127,6 +127,14 @@ std::uint64_t Workload::get_success_count() const {
   return count;
 }
 
+std::uint64_t Workload::get_refusal_count() const {
+  std::uint64_t count = 0;
+  for (const Guest& guest : guests_) {
+    count += guest.get_refusal_count();
+  }
+  return count;
+}
+
 bool Workload::is_idle() const {
   return pending_request_count_ == 0 && std::ranges::all_of(guests_, &Guest::is_idle);
 }

@@ -36,6 +36,8 @@ class Workload {
 
   std::deque<Guest>& get_guests() { return guests_; }
   [[nodiscard]] std::uint64_t get_success_count() const;
+  // Returns how many operations have failed with kNotOwner.
+  [[nodiscard]] std::uint64_t get_refusal_count() const;
   // Returns whether every operation and admin request has completed.
   [[nodiscard]] bool is_idle() const;
   // Runs the world until is_idle, which is a violation of `context` if it takes too long.

@@ -13,6 +13,8 @@
 namespace catena::sim {
 namespace {
 
+const MemoryDiskFaults kHungDiskFaults{.min_latency = 24h, .max_latency = 24h};
+
 class HealingCheck {
  public:
   HealingCheck(Cluster& cluster, Workload& workload) : cluster_(cluster), workload_(workload) {}
@@ -47,10 +49,10 @@ class HealingCheck {
         restart_in_blocked_drain(server);
         break;
       case LastingFault::kHungDisk:
-        disk_faults = {.min_latency = 24h, .max_latency = 24h};
+        disk_faults = kHungDiskFaults;
         break;
       case LastingFault::kHungReads:
-        hang_reads(cluster_.get_node(server));
+        hang_reads(cluster_.get_node(server), volume.spec().id());
         break;
       case LastingFault::kPartialPartition:
         for (const NodeId peer : cluster_.list_nodes(Role::kStorage)) {
@@ -166,11 +168,16 @@ class HealingCheck {
   }
 
   // The hung read is one of a scrub, so no guest waits for it.
-  void hang_reads(Node& node) {
+  void hang_reads(Node& node, VolumeId volume) {
     for (Guest& guest : workload_.get_guests()) {
       guest.write({0, kBlockSize / kSectorSize});
     }
     workload_.wait_until_idle("liveness before a lasting fault");
+    // Before format 3, unidentified clients cannot write, so a scrub may have nothing to read.
+    if (cluster_.get_monitor().get_model(volume).count_used_blocks() == 0) {
+      node.disk->get_faults() = kHungDiskFaults;
+      return;
+    }
     node.disk->get_faults().ignores_reads = true;
     execute_request("set_setting { key: 'recovery.scrub_interval' value: '5s' }");
     undo_requests_.emplace_back("set_setting { key: 'recovery.scrub_interval' }");

@@ -48,6 +48,10 @@ void add_options(CLI::App& program, ExperimentOptions& options) {
       .add_option("--starved-share", options.starved_share,
                   "Of the hosts, which lose half of their processor time for 20 to 40 s at a time")
       ->check(CLI::Range(0.0, 0.9));
+  add_duration_option(program, "--path-delay-ms", options.path_delays.usual,
+                      "With --starved-share, the least delay between two hosts");
+  add_duration_option(program, "--starved-path-delay-ms", options.path_delays.starved,
+                      "The same if one of them is starved; it must be longer");
   add_duration_option(program, "--failure-timeout-ms", zone.failure_timeout, "failure_timeout");
   add_duration_option(program, "--flush-ms", zone.disk.flush_latency, "Mean time of a disk flush");
   program.add_option("--set", zone.settings, "A recovery setting and its value");

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "sim/capacity/starvation.h"
 #include "sim/cluster/trace.h"
 #include "wire/message_type.h"
 
@@ -105,7 +104,7 @@ ExperimentResult run_experiment(const Scenario& scenario, const ExperimentOption
     }
   }
   if (options.starved_share > 0) {
-    start_starvation(zone, options.starved_share);
+    start_starvation(zone, options.starved_share, options.path_delays);
   }
   // The load then starts at a whole second of the log.
   world.run_for(std::chrono::ceil<std::chrono::seconds>(world.get_time()) - world.get_time());

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "sim/capacity/faults.h"
+#include "sim/capacity/starvation.h"
 
 namespace catena::sim {
 
@@ -19,6 +20,7 @@ struct ExperimentOptions {
   Duration noise{0};
   Duration noise_interval = 100ms;
   double starved_share = 0;  // Of the hosts; see starvation.h.
+  PathDelays path_delays;
   bool prints_seconds = false;
   bool prints_log = false;
 };

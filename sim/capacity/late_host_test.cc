@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "sim/capacity/test_zone.h"
 #include "sim/cluster/trace.h"
+#include "wire/codec.h"
 
 namespace catena::sim {
 namespace {
@@ -31,6 +32,30 @@ TEST_F(LateHeartbeatTest, ServerThatAFollowerHearsTimesOutAfterFourTimeouts) {
   EXPECT_EQ(get_timeout_count(), 0);
   world_.run_for(1500ms);
   EXPECT_EQ(get_timeout_count(), 1);
+}
+
+TEST_F(LateHeartbeatTest, PollsDoNotKeepAnUnheardServerFromTheFollowers) {
+  const NodeId leader = zone_.get_metadata_cluster().get_leader();
+  zone_.get_network().block_link(server_, leader);
+  proto::HealthPolicy poll;
+  poll.set_term(zone_.execute_request("get_status {}").status().config().term());
+  for (int count = 0; count < 10; ++count) {
+    send_protobuf(zone_.get_node(leader).process->get_transport(), server_, Lane::kControl,
+                  MessageType::kHealthPolicy, poll);
+    world_.run_for(250ms);
+  }
+  EXPECT_EQ(get_timeout_count(), 0);
+}
+
+TEST_F(LateHeartbeatTest, HeartbeatFromBeforeAMassOutageDoesNotOmitItsServer) {
+  zone_.get_link(server_).options.delay = 600ms;
+  world_.run_for(250ms);
+  for (std::uint32_t number = 0; number < 4; ++number) {
+    LinkOptions& link = zone_.get_link(make_node_id(Role::kStorage, number)).options;
+    link.drops_sent_packets = link.drops_received_packets = true;
+  }
+  ASSERT_TRUE(world_.run_until([] { return get_timeout_count() != 0; }, 2s));
+  EXPECT_EQ(get_timeout_count(), 4);
 }
 
 TEST_F(LateHeartbeatTest, HeartbeatFromBeforeATimeoutDoesNotEndIt) {

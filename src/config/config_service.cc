@@ -308,19 +308,19 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       reply = leader_->handle_heartbeat(sender, std::move(*heartbeat));
     } else {
       reply.set_leader(std::to_underlying(leader_id_));
-      relay_heartbeat(sender);
+      relay_heartbeat(sender, heartbeat->clock_ns());
     }
     send_protobuf(transport_, sender, Lane::kControl, MessageType::kHeartbeatReply, reply);
   }
 
   // The path from `server` to the leader may merely be delayed.
-  void relay_heartbeat(NodeId server) {
-    relayed_servers_.push_back(std::to_underlying(server));
+  void relay_heartbeat(NodeId server, std::uint64_t clock_ns) {
+    relayed_heartbeats_.add_relayed_servers(std::to_underlying(server));
+    relayed_heartbeats_.add_relayed_clocks_ns(clock_ns);
     if (!relay_timer_.is_running()) {
       relay_timer_.start(kRelayDelay, [this] {
         proto::PeerStatus status = status_;
-        status.mutable_relayed_servers()->Add(relayed_servers_.begin(), relayed_servers_.end());
-        relayed_servers_.clear();
+        status.MergeFrom(std::exchange(relayed_heartbeats_, {}));
         send_peer_status(status);
       });
     }
@@ -559,7 +559,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   Task lane_task_;
   Timer resignation_timer_;
   Timer stop_timer_;
-  std::vector<std::uint32_t> relayed_servers_;  // Until `relay_timer_` fires.
+  proto::PeerStatus relayed_heartbeats_;  // Until `relay_timer_` fires.
   Timer relay_timer_;
   PeriodicTask peer_task_;
   std::unique_ptr<Leader> leader_;

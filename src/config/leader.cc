@@ -49,8 +49,10 @@ Leader::Leader(const ReplicaContext& context, Host& host)
 
 void Leader::handle_peer_status(const proto::PeerStatus& status) {
   handle_gateway_stalls(status.stalled_volumes());
-  for (const std::uint32_t server : status.relayed_servers()) {
-    components_.health.handle_relayed_heartbeat(NodeId{server});
+  for (int index = 0;
+       index < std::min(status.relayed_servers_size(), status.relayed_clocks_ns_size()); ++index) {
+    components_.health.handle_relayed_heartbeat(NodeId{status.relayed_servers(index)},
+                                                Duration(status.relayed_clocks_ns(index)));
   }
   highest_peer_revision_ = std::max(highest_peer_revision_, status.highest_revision());
   // A bootstrap waits for no server, so the term may start before a peer reports.

@@ -55,6 +55,8 @@ void ConfigLink::handle_heartbeat_reply(NodeId sender, const proto::HeartbeatRep
   if (sender != leader_) {
     return;
   }
+  // Polls and commands do not show that the leader hears this server.
+  renew_leader_deadline();
   const TimePoint send_time{Duration(reply.heartbeat_clock_ns())};
   response_delay_ = std::max(response_delay_, loop_.get_time() - send_time);
   is_leader_backlogged_ = reply.is_backlogged();
@@ -95,9 +97,13 @@ void ConfigLink::observe_leader(NodeId sender, std::uint64_t term) {
     spdlog::info("config leader is {} in term {}", sender, term);
     next_registration_time_ = TimePoint::min();
     registration_backoff_.reset();
+    leader_ = sender;
+    leader_term_ = term;
+    renew_leader_deadline();
   }
-  leader_ = sender;
-  leader_term_ = term;
+}
+
+void ConfigLink::renew_leader_deadline() {
   leader_deadline_ =
       loop_.get_time() + from_seconds(kLeaderTimeoutIntervals * to_seconds(heartbeat_interval_));
 }

@@ -48,6 +48,7 @@ class ConfigLink {
  private:
   // Returns whether no config replica has answered for a while.
   [[nodiscard]] bool is_isolated() const;
+  void renew_leader_deadline();
   void schedule_heartbeat(Duration delay);
   void schedule_registration(Duration delay);
   [[nodiscard]] proto::Heartbeat make_heartbeat();

@@ -280,6 +280,7 @@ void ModelZone::send_heartbeat(std::uint32_t number) {
   proto::Heartbeat heartbeat;
   heartbeat.set_max_format(to_number(kMaxFormat));
   heartbeat.set_incarnation(kIncarnation);
+  heartbeat.set_clock_ns(loop_.get_time().time_since_epoch().count());
   heartbeat.set_inventory_digest(servers_[number].inventory_digest);
   heartbeat.mutable_space()->set_capacity_bytes(kCapacityBytes);
   heartbeat.mutable_space()->set_max_replica_count(kMaxReplicaCount);

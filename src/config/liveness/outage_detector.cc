@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <ranges>
 
 #include "base/probe.h"
@@ -19,6 +20,8 @@ constexpr int kPollTimeoutDivisor = 6;         // Of the failure timeout.
 constexpr int kPollsPerTimeout = 5;
 // A verdict ignores one late answer, or one late loss, for this many silent servers.
 constexpr std::size_t kServersPerOutlier = 20;
+// Long silences are an overload if one has just ended for this many that continue.
+constexpr std::size_t kServersPerReturn = 4;
 
 // Returns the time since which servers in two domains have had no answer for the leader, after an
 // observer has lost them for `min_silence`. Returns kNever if there are none.
@@ -87,33 +90,30 @@ bool is_heard_by_follower(const ServerTable& table, const ServerState& server) {
          now - (kMaxLoadDelay * table.options.failure_timeout) < server.heartbeat_time;
 }
 
-// Returns how much longer than the timeout load may silence `server`. Its own heartbeats show that
-// seconds before the guests' latency does.
-Duration get_load_delay(const ServerTable& table, const ServerState& server) {
-  const Duration own_delay =
-      kHeartbeatDelayFactor * (server.peak_heartbeat_delay - table.heartbeat_delay);
-  return std::max(table.overload_delay, std::min(own_delay, table.options.failure_timeout));
+// After an election a server first has to find the leader.
+TimePoint get_first_contact_time(const ServerTable& table) {
+  return table.catalog.start_time + (table.options.failure_timeout / 2);
 }
 
-bool is_starved(const ServerTable& table, const ServerState* server) {
-  return table.overload_delay > 0ns && table.has_late_heartbeats(*server);
+void record_send_time(const ServerTable& table, ServerState& server, TimePoint send_time) {
+  const TimePoint deadline = table.get_time() - table.options.failure_timeout;
+  if (is_reachable(server) && server.send_time < deadline && send_time >= deadline) {
+    server.long_silence_end_time = table.get_time();
+  }
+  server.send_time = std::max(server.send_time, send_time);
 }
 
-// An overload delays single hosts by chance, but not much of the zone at the same moment. Servers
-// that have just failed count too, because a fault may spread.
+// An overload delays single hosts by chance, but not much of the zone at the same moment.
 bool is_mass_outage(const ServerTable& table, const std::vector<ServerState*>& servers) {
-  std::size_t server_count = servers.size();
+  const auto is_starved = [&](const ServerState* server) {
+    return table.overload_delay > 0ns && table.has_late_heartbeats(*server);
+  };
   absl::btree_set<NodeId> domains;
   for (const ServerState* server : servers) {
     domains.insert(server->domain);
   }
-  for (const auto& [id, server] : table.servers) {
-    if (is_unreachable(server) && table.get_time() - table.failure_timeout < server.failure_time) {
-      ++server_count;
-      domains.insert(server.domain);
-    }
-  }
-  return kLocalFaultDivisor * server_count > table.servers.size() && domains.size() > 2;
+  return kLocalFaultDivisor * servers.size() > table.servers.size() && domains.size() > 2 &&
+         !std::ranges::all_of(servers, is_starved);
 }
 
 }  // namespace
@@ -135,7 +135,13 @@ void OutageDetector::handle_report(const proto::HealthReport& report) {
   }
 }
 
-void OutageDetector::record_heartbeat(ServerState& server) const {
+void OutageDetector::record_relay(ServerState& server, TimePoint send_time) const {
+  server.relay_time = table_.get_time();
+  record_send_time(table_, server, send_time);
+}
+
+void OutageDetector::record_answer(ServerState& server, TimePoint send_time) const {
+  record_send_time(table_, server, send_time);
   server.observed_silence = 0ns;
   if (std::exchange(server.is_poll_pending, false) && !is_unreachable(server) &&
       table_.get_time() - server.poll_time > get_poll_timeout(table_) / 2) {
@@ -146,25 +152,33 @@ void OutageDetector::record_heartbeat(ServerState& server) const {
 void OutageDetector::record_pong(ServerState& server) const {
   count_probe("config.outage_disproved_by_ping");
   server.pong_time = table_.get_time();
-  record_heartbeat(server);
+  record_answer(server, server.ping_time);
 }
 
 void OutageDetector::check_servers(Duration own_delay, Duration heartbeat_allowance) {
   first_check_time_ = std::min(first_check_time_, table_.get_time());
   check_polls(own_delay, heartbeat_allowance);
-  check_timeouts();
+  check_timeouts(heartbeat_allowance);
 }
 
 bool OutageDetector::is_silent(const ServerState& server, TimePoint time) const {
-  // After an election a server first has to find the leader.
-  return time - server.heartbeat_time > table_.failure_timeout &&
-         time - table_.catalog.start_time >
-             table_.failure_timeout + table_.options.failure_timeout / 2;
+  return time - std::max(server.heartbeat_time, get_first_contact_time(table_)) >
+         table_.failure_timeout;
 }
 
-OutageDetector::ServerPointers OutageDetector::list_silent_servers(bool is_local_fault) const {
+// Returns how much longer than the timeout load may silence `server`. Its own heartbeats show that
+// seconds before the guests' latency does. A silence from before the verdict on a mass outage is
+// more likely a late part of that.
+Duration OutageDetector::get_load_delay(const ServerState& server) const {
+  const Duration own_delay =
+      kHeartbeatDelayFactor * (server.peak_heartbeat_delay - table_.heartbeat_delay);
+  return std::max(server.send_time < mass_verdict_time_ ? 0ns : table_.overload_delay,
+                  std::min(own_delay, table_.options.failure_timeout));
+}
+
+OutageDetector::ServerPointers OutageDetector::list_timed_out_servers() const {
   const auto get_time = [&](const ServerState& server) {
-    return table_.get_time() - (is_local_fault ? get_load_delay(table_, server) : 0ns);
+    return table_.get_time() - get_load_delay(server);
   };
   // Without a common verdict, the first changes would choose members that are about to time out,
   // and would have to be repeated.
@@ -187,36 +201,51 @@ OutageDetector::ServerPointers OutageDetector::list_silent_servers(bool is_local
   return servers;
 }
 
-// A starved host may pause just when others fail, so the verdict waits for it. Omitting it instead
-// would leave the exclusion incomplete if it has failed too.
-bool OutageDetector::is_starved_host_awaited(const ServerPointers& servers) const {
-  const TimePoint now = table_.get_time();
-  const auto is_overdue = [&](const ServerState* server) {
-    return is_silent(*server, now - get_timeout_spread(table_));
-  };
-  return std::ranges::any_of(servers, std::bind_front(is_starved, std::cref(table_))) &&
-         std::ranges::none_of(servers, is_overdue);
+// Returns the servers of which no replica has heard a message from the last `min_silence`. One that
+// arrives late does not show that its sender has survived a fault.
+OutageDetector::ServerPointers OutageDetector::list_unheard_servers(Duration min_silence) const {
+  ServerPointers servers;
+  for (auto& [id, server] : table_.servers) {
+    if (!is_unreachable(server) && std::max(server.send_time, get_first_contact_time(table_)) <
+                                       table_.get_time() - min_silence) {
+      servers.push_back(&server);
+    }
+  }
+  return servers;
 }
 
-void OutageDetector::check_timeouts() {
-  const TimePoint now = table_.get_time();
-  ServerPointers servers = list_silent_servers(false);
-  ServerPointers recent_servers = servers;  // They have timed out at about the same time.
-  std::erase_if(recent_servers, [&](const ServerState* server) {
-    return !is_silent(*server, now) || is_silent(*server, now - table_.failure_timeout);
-  });
-  if (servers.empty()) {
-    return;
+// Returns the least silence of the servers of a mass outage, if there is one. Late heartbeats
+// silence single servers by chance, so their allowance applies only while such silences keep
+// ending.
+std::optional<Duration> OutageDetector::find_mass_silence(Duration heartbeat_allowance) const {
+  const Duration timeout = table_.failure_timeout - heartbeat_allowance;
+  const Duration spread = get_timeout_spread(table_);
+  const ServerPointers servers = list_unheard_servers(timeout + spread);
+  if (!is_mass_outage(table_, servers)) {
+    return std::nullopt;
   }
-  if (!is_mass_outage(table_, recent_servers) ||
-      std::ranges::all_of(servers, std::bind_front(is_starved, std::cref(table_)))) {
-    servers = list_silent_servers(true);
-  } else if (is_starved_host_awaited(servers)) {
-    return;
-  } else {
-    std::erase_if(servers, [&](const ServerState* server) {
-      return is_starved(table_, server) && !is_silent(*server, now);
-    });
+  const std::size_t return_count =
+      std::ranges::count_if(table_.servers | std::views::values, [&](const ServerState& server) {
+        return table_.get_time() - timeout < server.long_silence_end_time;
+      });
+  if (kServersPerReturn * return_count < servers.size()) {
+    return timeout;
+  }
+  return is_mass_outage(table_, list_unheard_servers(table_.failure_timeout + spread))
+             ? std::optional(table_.failure_timeout)
+             : std::nullopt;
+}
+
+void OutageDetector::check_timeouts(Duration heartbeat_allowance) {
+  ServerPointers servers = list_timed_out_servers();
+  const std::optional<Duration> mass_silence =
+      is_mass_outage(table_, servers) ? table_.failure_timeout - get_timeout_spread(table_)
+                                      : find_mass_silence(heartbeat_allowance);
+  // A server that the verdict omits would end the exclusion with its own.
+  if (mass_silence) {
+    std::ranges::copy(list_unheard_servers(*mass_silence), std::back_inserter(servers));
+    std::ranges::sort(servers, {}, &ServerState::id);
+    servers.erase(std::ranges::unique(servers).begin(), servers.end());
   }
   const std::size_t lost_count = std::ranges::count_if(servers, [this](const ServerState* server) {
     return is_suspected(*server) || server->observed_silence >= table_.tolerance;
@@ -239,7 +268,11 @@ void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowanc
   peak_own_delay_ = now == first_check_time_ ? 0ns : std::max(peak_own_delay_, own_delay);
   const Duration base_timeout = get_poll_timeout(table_);
   const Duration poll_interval = base_timeout / kPollsPerTimeout;
-  if (now - start_time < poll_interval) {
+  // A noisy zone always has some brief silences, for which the leader would poll without end. Its
+  // verdict needs a long one, and at the maximum tolerance the heartbeats give it as early.
+  if (now - start_time < poll_interval || 2 * table_.tolerance >= table_.options.failure_timeout ||
+      find_outage_start(table_, std::max<Duration>(2 * (table_.tolerance - base_timeout), 1ns)) ==
+          kNever) {
     return;
   }
   // The leader may have sent a poll late, and the zone's links may delay its answer.
@@ -270,7 +303,7 @@ void OutageDetector::check_polls(Duration own_delay, Duration heartbeat_allowanc
   if (wait < timeout - ping_timeout ||
       kServersPerOutlier * count_late_answers_after(table_, now - own_delay - (wait / 2)) >=
           servers.size() ||
-      were_most_recently_late(table_, servers) || is_starved_host_awaited(servers) ||
+      were_most_recently_late(table_, servers) ||
       find_outage_start(table_, 2 * std::max(table_.tolerance, previous_noise_)) == kNever ||
       !confirm_by_ping(servers, now - own_delay - ping_timeout)) {
     return;
@@ -298,14 +331,16 @@ bool OutageDetector::confirm_by_ping(const ServerPointers& servers, TimePoint de
 }
 
 void OutageDetector::declare_outage(const ServerPointers& servers, bool is_confirmed) {
+  if (is_mass_outage(table_, servers)) {
+    mass_verdict_time_ = table_.get_time();
+  }
   std::vector<NodeId> ids;
   for (ServerState* server : servers) {
     count_probe("config.server_timed_out");
     spdlog::info("{} is unreachable: timeout", server->id);
     ids.push_back(server->id);
     if (is_reachable(*server)) {
-      server->timeout_clock =
-          Duration(server->heartbeat.clock_ns()) + (table_.get_time() - server->arrival_time);
+      server->timeout_clock = table_.get_time().time_since_epoch() - server->clock_offset;
     }
     change_state(table_, *server, HealthEvent::kSilence);
     if (is_confirmed) {

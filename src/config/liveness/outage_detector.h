@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "config/liveness/server_table.h"
@@ -18,7 +19,9 @@ class OutageDetector {
   explicit OutageDetector(ServerTable& table) : table_(table) {}
 
   void handle_report(const proto::HealthReport& report);
-  void record_heartbeat(ServerState& server) const;
+  // Each `send_time` is that of a message of `server`, by the leader's clock.
+  void record_answer(ServerState& server, TimePoint send_time) const;
+  void record_relay(ServerState& server, TimePoint send_time) const;
   void record_pong(ServerState& server) const;
   // Call it periodically. The leader may read answers late by `own_delay`, and the zone's links may
   // delay them by `heartbeat_allowance`.
@@ -29,9 +32,11 @@ class OutageDetector {
  private:
   using ServerPointers = std::vector<ServerState*>;
 
-  [[nodiscard]] ServerPointers list_silent_servers(bool is_local_fault) const;
-  [[nodiscard]] bool is_starved_host_awaited(const ServerPointers& servers) const;
-  void check_timeouts();
+  [[nodiscard]] Duration get_load_delay(const ServerState& server) const;
+  [[nodiscard]] ServerPointers list_timed_out_servers() const;
+  [[nodiscard]] ServerPointers list_unheard_servers(Duration min_silence) const;
+  [[nodiscard]] std::optional<Duration> find_mass_silence(Duration heartbeat_allowance) const;
+  void check_timeouts(Duration heartbeat_allowance);
   void check_polls(Duration own_delay, Duration heartbeat_allowance);
   bool confirm_by_ping(const ServerPointers& servers, TimePoint deadline);
   void declare_outage(const ServerPointers& servers, bool is_confirmed);
@@ -40,6 +45,7 @@ class OutageDetector {
   TimePoint first_check_time_ =
       kNever;                  // A new leader sends its polls once it has loaded its state.
   Duration peak_own_delay_{};  // Since servers were lost.
+  TimePoint mass_verdict_time_ = kDistantPast;
   // From before the servers were lost.
   Duration previous_noise_{};
   Duration previous_allowance_{};

@@ -19,13 +19,13 @@ constexpr std::size_t kRecentHeartbeatCount = 15;
 
 constexpr Duration kLinkFailureWindow = 10s;  // Affects the choice of servers for this long.
 
-// Adds `delay` to the recent `delays`, and returns their median.
-Duration update_median(std::vector<Duration>& delays, Duration delay) {
-  if (delays.size() == kRecentHeartbeatCount) {
-    delays.erase(delays.begin());
+// Returns `samples`.
+const std::vector<Duration>& add_sample(std::vector<Duration>& samples, Duration sample) {
+  if (samples.size() == kRecentHeartbeatCount) {
+    samples.erase(samples.begin());
   }
-  delays.push_back(delay);
-  return find_median(delays);
+  samples.push_back(sample);
+  return samples;
 }
 
 // The peak at most doubles, so that one pause or partition does not lengthen the next verdict.
@@ -36,7 +36,7 @@ void record_heartbeat_delay(const ServerTable& table, ServerState& server, Durat
   peak = std::max(std::min(delay, std::clamp(2 * peak, timeout / 16, kMaxLoadDelay * timeout)),
                   from_seconds(to_seconds(peak) * decay));
   if (delay > 0ns) {  // Otherwise no reply has arrived since the previous heartbeat.
-    server.usual_heartbeat_delay = update_median(server.recent_heartbeat_delays, delay);
+    server.usual_heartbeat_delay = find_median(add_sample(server.recent_heartbeat_delays, delay));
   }
 }
 
@@ -121,17 +121,23 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
     server.is_registered = false;
     server.timeout_clock = Duration::min();
   }
+  // The clock of a suspended virtual machine stops.
+  if (is_new_process || is_unreachable(server)) {
+    server.recent_clock_offsets.clear();
+  }
   // The first delay after a failure measures that failure.
   if (is_reachable(server)) {
     record_heartbeat_delay(table_, server, to_bounded_duration(heartbeat.response_delay_ns()));
-    server.usual_disk_delay =
-        update_median(server.recent_disk_delays, to_bounded_duration(heartbeat.disk_delay_ns()));
+    server.usual_disk_delay = find_median(
+        add_sample(server.recent_disk_delays, to_bounded_duration(heartbeat.disk_delay_ns())));
   }
   slow_server_detector_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
-  server.arrival_time = table_.get_time();
+  const Duration clock(server.heartbeat.clock_ns());
+  server.clock_offset = std::ranges::min(
+      add_sample(server.recent_clock_offsets, table_.get_time().time_since_epoch() - clock));
   server.is_connection_closed = false;
-  outage_detector_.record_heartbeat(server);
+  outage_detector_.record_answer(server, TimePoint(clock + server.clock_offset));
   if (server.heartbeat.is_disk_hung()) {
     // Its replicas are out of reach, but not lost.
     mark_unreachable(server, "its disk hangs");
@@ -144,8 +150,7 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
     if (is_new_process) {
       apply_event(table_, server, HealthEvent::kRestart);
     }
-  } else if (is_unreachable(server) &&
-             Duration(server.heartbeat.clock_ns()) < server.timeout_clock) {
+  } else if (is_unreachable(server) && clock < server.timeout_clock) {
     // It was sent before the verdict, and the server may have failed since.
     count_probe("config.outdated_heartbeat_ignored");
   } else if (table_.transport.connect(server.id, Lane::kBulk)) {
@@ -161,9 +166,14 @@ void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
   }
 }
 
-void ServerHealth::handle_relayed_heartbeat(NodeId id) {
+void ServerHealth::handle_relayed_heartbeat(NodeId id, Duration clock) {
   if (find_server(id) != nullptr) {
-    table_.get_server(id).relay_time = table_.get_time();
+    ServerState& server = table_.get_server(id);
+    // The offset is unknown until the leader has heard the server's current process.
+    outage_detector_.record_relay(
+        server, server.recent_clock_offsets.empty()
+                    ? table_.get_time()
+                    : std::min(TimePoint(clock + server.clock_offset), table_.get_time()));
   }
 }
 

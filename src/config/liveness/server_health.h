@@ -26,8 +26,8 @@ class ServerHealth {
   // long other messages of servers wait.
   void check_servers(Duration delay, Duration backlog_delay = 0ns);
   void handle_heartbeat(NodeId id, proto::Heartbeat heartbeat);
-  // A follower has just heard `id`, which may be any node.
-  void handle_relayed_heartbeat(NodeId id);
+  // A follower has just heard `id`, which may be any node, with `clock` in its heartbeat.
+  void handle_relayed_heartbeat(NodeId id, Duration clock);
   void handle_pong(NodeId id) { outage_detector_.record_pong(table_.get_server(id)); }
   // The server registers without a store.
   void mark_disk_failed(NodeId id) { table_.get_server(id).heartbeat.set_is_disk_failed(true); }

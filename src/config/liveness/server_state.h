@@ -38,8 +38,10 @@ struct ServerState {
   const proto::ServerRecord& record;  // Both are the catalog's.
   const std::string& host_group;
   NodeId id = NodeId::kNone;
-  proto::Heartbeat heartbeat;             // The latest, without its stalled volumes.
-  TimePoint arrival_time = kDistantPast;  // Of `heartbeat`, also if it did not count as contact.
+  proto::Heartbeat heartbeat;  // The latest, without its stalled volumes.
+  // The arrival time of each recent heartbeat minus its clock. The least converts the clock.
+  std::vector<Duration> recent_clock_offsets;
+  Duration clock_offset{0};
   std::uint64_t previous_incarnation = 0;
   // The first and the last time in a series at which a replaced process has returned.
   TimePoint first_duplicate_time = kDistantPast;
@@ -67,8 +69,10 @@ struct ServerState {
   TimePoint late_answer_time = kDistantPast;
   TimePoint ping_time = kDistantPast;
   TimePoint pong_time = kDistantPast;
-  TimePoint relay_time = kDistantPast;       // When a follower last reported a heartbeat.
-  Duration timeout_clock = Duration::min();  // The server's own clock when it last timed out.
+  TimePoint relay_time = kDistantPast;  // When a follower last reported a heartbeat.
+  TimePoint send_time = kDistantPast;   // Of the latest message that any replica has heard.
+  TimePoint long_silence_end_time = kDistantPast;  // Of one that ended without a verdict.
+  Duration timeout_clock = Duration::min();        // The server's own clock when it last timed out.
   bool is_poll_pending = false;
 
   // See slow_server_detector.h.

@@ -76,6 +76,7 @@ class FreshnessBounds:
     max_writes: int = 1
     max_restarts: int = 2
     max_rebuilds: int = 1
+    has_disk_loss: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -126,6 +127,7 @@ OWNER_ROLLBACK_BOUNDS = OwnershipBounds(
     client_count=2, max_index=7, max_writes=2, max_attachments=1, max_rollbacks=1
 )
 STAMP_BOUNDS = Bounds(max_epoch=2, max_disk_faults=2, has_stamps=1)
+DISK_LOSS_BOUNDS = FreshnessBounds(max_epoch=1, max_restarts=3, has_disk_loss=1)
 SKIP_BOUNDS = Bounds(max_epoch=2, max_disk_faults=2, has_stamps=1, has_skips=1)
 SHORT_CHAIN_STAMP_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=2,
                                   has_stamps=1)
@@ -151,6 +153,7 @@ FAST_BOUNDS: list[AnyBounds] = [
     TWO_DISK_BOUNDS,
     SHORT_CHAIN_TWO_DISK_BOUNDS,
     FreshnessBounds(),
+    DISK_LOSS_BOUNDS,
     STAMP_BOUNDS,
     SKIP_BOUNDS,
     SHORT_CHAIN_STAMP_BOUNDS,
@@ -174,6 +177,7 @@ FULL_BOUNDS: list[AnyBounds] = [
     LeaseBounds(max_epoch=3),
     dataclasses.replace(SKIP_BOUNDS, max_restarts=1),
     FreshnessBounds(max_stamp=4, max_writes=2, max_restarts=3),
+    FreshnessBounds(max_stamp=4, max_epoch=1, max_restarts=3, has_disk_loss=1),
     Bounds(initial_members=0b11, max_restarts=1, max_disk_faults=1, has_stamps=1),
     Bounds(max_index=2, max_restarts=1),
     Bounds(max_restarts=2, max_disk_faults=1),
@@ -234,6 +238,7 @@ MISTAKES: dict[str, AnyBounds] = {
     "ONE_GRANT_SUFFICES": LeaseBounds(server_count=4),
     "RESTARTED_GRANTOR_FORGETS_LEASES": LeaseBounds(max_restarts=1),
     "BLANK_DISK_OUTDATES_UNRECORDED_ONE": FreshnessBounds(),
+    "SECOND_BLANK_DISK_OUTDATES_UNRECORDED_ONE": DISK_LOSS_BOUNDS,
     "UNSTAMPED_COPY_IS_UNKNOWN": FreshnessBounds(),
     "ONE_STAMP_PER_PROCESS": FreshnessBounds(),
     "REBUILD_KEEPS_STAMPS": FreshnessBounds(),

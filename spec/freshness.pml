@@ -9,7 +9,7 @@
  * Abstractions:
  * - A message is delivered in one step, or never. A crash loses what is not durable.
  * - The other members can always start a new epoch. The replica is a witness if it has the last.
- * - The operator copies the disk to a slot, or exchanges the two, at any time.
+ * - The operator copies the disk to a slot, or exchanges the two, or erases the disk, at any time.
  * - Stamps rise across elections and rebuilds, as terms do.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
@@ -147,7 +147,11 @@ inline start_stamp() {
   :: disk.stamp.value < heard.value ->
      next_stamp.replaced_begin = heard.value;
      next_stamp.replaced_end = last_stamp;
+#ifdef MISTAKE_SECOND_BLANK_DISK_OUTDATES_UNRECORDED_ONE
      next_stamp.unrecorded_end = 0
+#else
+     next_stamp.unrecorded_end = (disk.stamp.value == 0 -> heard.unrecorded_end : 0)
+#endif
   :: disk.stamp.value == 0 && heard.value == 0 -> next_stamp.unrecorded_end = last_stamp
   :: else
   fi;
@@ -241,6 +245,17 @@ end:
          restart_process();
          slot = 0
        }
+     }
+  :: d_step { /* The disk is lost. An original that gave way to a blank one stays in its slot. */
+       HAS_DISK_LOSS && restart_count < MAX_RESTARTS ->
+       clear_stamp(disk.stamp);
+       disk.epoch = 0;
+       disk.write_count = 0;
+       disk.freshness = FRESH;
+       is_original = false;
+       original_slot = SLOT_COUNT;
+       exchange_count++;
+       restart_process()
      }
   od
 }

@@ -16,7 +16,6 @@ freshness is unknown, as without the blank start. A disk without any stamp stays
 
 **Cost.** Up to 11 bytes for each server in the record of stamps and in heartbeats. A server of 0.3.0 ignores the field, and takes the original for stale.
 
-**Open.** An independent tester (a model) showed that a second blank disk clears `unrecorded_end`, so the original is stale again (`test_two_blank_starts_outdate_original.py`).
-Carrying the value over would change a safety rule, which the model has not checked.
+**Later.** [A second blank disk](second-blank-disk.md) cleared `unrecorded_end`.
 
 **Tests.** `ServersThatFirstStartOnBlankDisksStayMissed` and `test_blank_start_deletes_parent.py`, which read every write again without a confirmation.

@@ -46,7 +46,7 @@ void DiskStamper::start_stamp(const proto::StampOffer& offer) {
   if (stamp_.value() < offer.recorded().value()) {
     next_stamp.set_replaced_begin(offer.recorded().value());
     next_stamp.set_replaced_end(offer.next_value());
-    next_stamp.clear_unrecorded_end();
+    next_stamp.set_unrecorded_end(stamp_.value() == 0 ? offer.recorded().unrecorded_end() : 0);
   } else if (stamp_.value() == 0) {
     next_stamp.set_unrecorded_end(offer.next_value());
   }

@@ -12,7 +12,6 @@ from metadata_support import (fill_volume, rebuild_metadata_store, replace_metad
                               require_server_count, wait_for_stamps)
 
 
-@pytest.mark.open_bug("two_blank_starts")
 @pytest.mark.parametrize("blank_start_count", [1, 2], ids=["control", "two_blank_starts"])
 def test_original_disks_resume_the_volume(cluster, blank_start_count):
     former_member, *members = cluster.get_node_ids("storage")

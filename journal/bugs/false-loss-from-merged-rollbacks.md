@@ -14,7 +14,7 @@ are evidence. A rollback also names the epoch that its witnesses had prepared bu
 A higher limit than eight was rejected, since a disk can be of any age. A plain "is merged" flag was rejected because the oldest replica, which is the likeliest to return, has exact evidence.
 
 **Cost.** About 40 bytes for each merged rollback. A real loss goes unreported if its only witness returns after its rollback was merged from both sides, which needs a disk that
-the record does not name. A rollback that release 0.3.0 has merged has no ends, and still counts as evidence.
+the record does not name. A rollback that release 0.3.0 has merged has no ends, and needed [another rule](rollbacks-merged-by-0.3.0.md).
 
 **Tests.** `MergedRollbacksProveOnlyRealLosses`, `OldDiskFromBetweenMergedRollbacksCausesNoLoss`, `EpochThatOnlyAMissedServerHasActivatedCausesNoLoss`,
 `test_false_loss_from_unused_epoch.py`, `test_false_loss_from_replaced_server.py` and `test_old_disk_after_many_restarts_stops_guests.py`.

@@ -32,6 +32,41 @@ void merge_rollbacks(const proto::Rollback& earlier, proto::Rollback& later) {
   later.set_is_assumed(earlier.is_assumed() && later.is_assumed());
 }
 
+// Does not consider the merges of version 0.3.0.
+const proto::Rollback* find_evidence(const LogPosition& position, const Rollbacks& rollbacks) {
+  const auto get_evidence = [](const proto::Rollback& rollback) {
+    return rollback.is_assumed() ? nullptr : &rollback;
+  };
+  for (const proto::Rollback& rollback : rollbacks) {
+    if (!precedes(position, rollback) || !has_discarded_write(position, rollback)) {
+      continue;
+    }
+    if (rollback.merged_ends().empty()) {
+      return get_evidence(rollback);
+    }
+    if (const proto::Rollback& first = *rollback.merged_ends().begin(); precedes(position, first)) {
+      return get_evidence(first);
+    }
+    // A forgotten rollback may have discarded the write, with an accepted loss.
+    const proto::Rollback& last = *rollback.merged_ends().rbegin();
+    if (position.known_epoch < last.previous_epoch()) {
+      return nullptr;
+    }
+    if (has_discarded_write(position, last)) {
+      return get_evidence(last);
+    }
+  }
+  return nullptr;
+}
+
+// Returns whether version 0.3.0 may have merged `rollback` from one before `position` and one after
+// it. It has merged only in a full list, which never shrinks.
+bool may_span_position(const proto::Rollback& rollback, const LogPosition& position,
+                       const Rollbacks& rollbacks) {
+  return rollbacks.size() >= kMaxRollbackCount && !rollback.is_single() &&
+         position.known_epoch > rollback.previous_epoch();
+}
+
 }  // namespace
 
 std::uint64_t get_known_epoch(std::uint64_t previous_epoch, std::uint64_t activated_epoch,
@@ -60,34 +95,18 @@ const proto::Rollback* find_discarding_rollback(const LogPosition& position,
 
 const proto::Rollback* find_proven_rollback(const LogPosition& position,
                                             const Rollbacks& rollbacks) {
-  const auto get_evidence = [](const proto::Rollback& rollback) {
-    return rollback.is_assumed() ? nullptr : &rollback;
-  };
-  for (const proto::Rollback& rollback : rollbacks) {
-    if (!precedes(position, rollback) || !has_discarded_write(position, rollback)) {
-      continue;
-    }
-    if (rollback.merged_ends().empty()) {
-      return get_evidence(rollback);
-    }
-    if (const proto::Rollback& first = *rollback.merged_ends().begin(); precedes(position, first)) {
-      return get_evidence(first);
-    }
-    // A forgotten rollback may have discarded the write, with an accepted loss.
-    const proto::Rollback& last = *rollback.merged_ends().rbegin();
-    if (position.known_epoch < last.previous_epoch()) {
-      return nullptr;
-    }
-    if (has_discarded_write(position, last)) {
-      return get_evidence(last);
-    }
-  }
-  return nullptr;
+  const proto::Rollback* rollback = find_evidence(position, rollbacks);
+  return rollback == nullptr || may_span_position(*rollback, position, rollbacks) ? nullptr
+                                                                                  : rollback;
 }
 
 const proto::Rollback* find_unverified_rollback(const LogPosition& position,
                                                 std::uint64_t last_index,
                                                 const Rollbacks& rollbacks) {
+  if (const proto::Rollback* evidence = find_evidence(position, rollbacks);
+      evidence != nullptr && may_span_position(*evidence, position, rollbacks)) {
+    return evidence;
+  }
   const auto precedes_rollback = std::bind_front(precedes, position);
   auto rollback = std::ranges::find_if(rollbacks, precedes_rollback);
   if (rollback == rollbacks.end()) {
@@ -114,7 +133,12 @@ bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volum
 
 void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback,
                      const google::protobuf::RepeatedPtrField<proto::RetainedReplica>& retained) {
-  *rollbacks.Add() = rollback;
+  if (rollbacks.size() < kMaxRollbackCount) {
+    for (proto::Rollback& earlier : rollbacks) {
+      earlier.set_is_single(true);
+    }
+  }
+  (*rollbacks.Add() = rollback).set_is_single(true);
   for (int index = rollbacks.size() - 1;
        index > 0 && rollbacks[index - 1].epoch() > rollback.epoch(); --index) {
     rollbacks.SwapElements(index - 1, index);

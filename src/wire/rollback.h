@@ -30,11 +30,12 @@ LogPosition get_log_position(const proto::ReplicaStatus& status);
 const proto::Rollback* find_discarding_rollback(const LogPosition& position,
                                                 const Rollbacks& rollbacks);
 // Returns the rollback that has certainly discarded a write of the replica, or null. An assumed
-// one proves nothing, and a merged one only through its ends.
+// one proves nothing, and a merged one only through its ends, if it has kept them.
 const proto::Rollback* find_proven_rollback(const LogPosition& position,
                                             const Rollbacks& rollbacks);
 // Returns the unverified rollback that has discarded uncommitted records of the replica, whose log
-// ends at `last_index`, or null. Nothing tells whether they were acknowledged.
+// ends at `last_index`, or null. Nothing tells whether they were acknowledged. Also returns one
+// that would prove a loss, unless version 0.3.0 has merged it.
 const proto::Rollback* find_unverified_rollback(const LogPosition& position,
                                                 std::uint64_t last_index,
                                                 const Rollbacks& rollbacks);

@@ -86,6 +86,38 @@ TEST(RollbackTest, MergedRollbacksProveOnlyRealLosses) {
   }
 }
 
+// Returns `count` rollbacks as version 0.3.0 stores them, with the oldest merged beyond eight.
+Rollbacks make_format_3_rollbacks(std::uint64_t count) {
+  Rollbacks rollbacks;
+  for (std::uint64_t round = 1; round <= count; ++round) {
+    *rollbacks.Add() = make_rollback(10 * round, 100 * round);
+    if (rollbacks.size() > 8) {
+      rollbacks[0].set_epoch(rollbacks[1].epoch());
+      rollbacks.DeleteSubrange(1, 1);
+    }
+  }
+  return rollbacks;
+}
+
+TEST(RollbackTest, ReplicaFromBetweenRollbacksThatFormat3HasMergedProvesNoLoss) {
+  Rollbacks rollbacks = make_format_3_rollbacks(10);
+  for (std::uint64_t round = 11; round <= 13; ++round) {
+    EXPECT_EQ(find_proven_rollback({20, 20, 200}, rollbacks), nullptr) << round;
+    EXPECT_NE(find_unverified_rollback({20, 20, 200}, 200, rollbacks), nullptr) << round;
+    EXPECT_NE(find_proven_rollback({10, 10, 101}, rollbacks), nullptr) << round;
+    append_rollback(rollbacks, make_rollback(10 * round, 100 * round));
+  }
+  EXPECT_NE(find_proven_rollback({132, 132, 1300}, rollbacks), nullptr);
+}
+
+TEST(RollbackTest, MissedEpochProvesALossIfFormat3CannotHaveMerged) {
+  Rollbacks rollbacks = make_format_3_rollbacks(7);
+  for (std::uint64_t round = 8; round <= 10; ++round) {
+    EXPECT_NE(find_proven_rollback({12, 12, 100}, rollbacks), nullptr) << round;
+    append_rollback(rollbacks, make_rollback(10 * round, 100 * round));
+  }
+}
+
 TEST(RollbackTest, AssumedRollbackProvesNoLossAfterAMerge) {
   Rollbacks rollbacks;
   for (std::uint64_t round = 1; round <= 9; ++round) {

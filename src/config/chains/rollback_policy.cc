@@ -170,6 +170,7 @@ void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId serve
     });
   } else if (loss.epoch() > record.possible_loss().epoch()) {
     count_probe("config.discarded_records_found");
+    loss.set_is_history_merged(is_divergent(position, record.rollbacks()));
     spdlog::warn("volume {}: {}", record.spec().name(), describe_possible_loss(loss));
     chains.change_volume(volume, VolumeWrite::kPrompt, [&](proto::VolumeRecord& entry) {
       *entry.mutable_volume()->mutable_possible_loss() = loss;
@@ -236,6 +237,12 @@ bool has_undelivered_rollbacks(const ChainTable& chains, const VolumeState& volu
 }
 
 std::string describe_possible_loss(const proto::DataLoss& loss) {
+  if (loss.is_history_merged()) {
+    return fmt::format(
+        "possible: {} returned at {} with a replica that the volume's merged history cannot "
+        "verify; it is only behind, unless a rebuild or an old disk has undone a chain change",
+        NodeId{loss.server()}, format_loss_time(loss));
+  }
   return fmt::format(
       "possible: {} returned at {} with writes that the volume had continued without; they were "
       "acknowledged only if the other members ran on old copies of their disks",

@@ -764,26 +764,60 @@ TEST_F(RebuildTest, VolumeThatWasDeletedWhileAllItsServersWereDownStaysDeleted) 
 }
 
 // Asserts that a known issue still occurs. See journal/bugs/rebuild-restored-deleted-volume.md.
-TEST_F(RebuildTest, VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator) {
-  const NodeId server = start_with_volume().front();
-  stop_nodes({server});
-  ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", server)));
-  world_.run_for(10s);
-  workload_->delete_volume(get_guest().get_volume());
-  for (int round = 0; round < 30; ++round) {
-    ASSERT_TRUE(execute_request("create_volume { name: 'other' size_bytes: 4096 count: 10 }"));
-    ASSERT_TRUE(execute_request("delete_volume { name: 'other' count: 10 }"));
+// A removed server holds "v1", which is deleted before more volumes than the servers list.
+class OldDeletionTest : public RebuildTest {
+ protected:
+  OldDeletionTest() : server_(start_with_volume().front()), backup_(save_store()) {
+    stop_nodes({server_});
+    execute_request(fmt::format("remove_server {{ server: '{}' }}", server_)).value();
+    world_.run_for(10s);
+    workload_->delete_volume(get_guest().get_volume());
+    for (int round = 0; round < 30; ++round) {
+      if (round % 6 == 0) {
+        execute_request(fmt::format("create_volume {{ name: 'kept{}' size_bytes: 4096 }}", round))
+            .value();
+      }
+      execute_request("create_volume { name: 'other' size_bytes: 4096 count: 10 }").value();
+      execute_request("delete_volume { name: 'other' count: 10 }").value();
+    }
+    world_.run_for(3s);
   }
-  world_.run_for(3s);
-  cluster_->roll_back_metadata({});
-  cluster_->start_node(server);
-  world_.run_for(5s);
 
+  void expect_only_kept_volumes() {
+    EXPECT_FALSE(has_volume("v1"));
+    EXPECT_EQ(cluster_->get_metadata().get_volume_names().size(), 5);
+    check_healing();
+  }
+
+  NodeId server_;
+  MetadataBatch backup_;
+};
+
+TEST_F(OldDeletionTest, VolumeStaysDeletedIfTheServerReportsToTheRebuild) {
+  cluster_->roll_back_metadata({});
+  cluster_->start_node(server_);
+  world_.run_for(5s);
   ASSERT_EQ(rebuild_store(), "");
-  EXPECT_TRUE(has_volume("v1"));  // It should stay deleted.
-  EXPECT_THAT(list_problems(), HasSubstr("may have been deleted"));
-  ASSERT_TRUE(execute_request("delete_volume { name: 'v1' force: true }"));
-  check_healing();
+  expect_only_kept_volumes();
+}
+
+TEST_F(OldDeletionTest, VolumeStaysDeletedIfTheRestoredStoreHasIt) {
+  cluster_->roll_back_metadata(backup_);
+  cluster_->start_node(server_);
+  world_.run_for(5s);
+  ASSERT_EQ(rebuild_store(), "");
+  expect_only_kept_volumes();
+}
+
+TEST_F(OldDeletionTest, ReplicaIsDeletedIfTheServerReturnsAfterTwoRebuilds) {
+  for (int round = 0; round < 2; ++round) {
+    restore_store({});
+    ASSERT_EQ(rebuild_store(), "");
+  }
+  cluster_->start_node(server_);
+  world_.run_for(10s);
+  EXPECT_THAT(list_problems(), Not(HasSubstr("catena config rebuild")));
+  expect_only_kept_volumes();
 }
 
 TEST_F(RebuildTest, RemovedGatewayIsExpectedOnlyIfItHasReturned) {

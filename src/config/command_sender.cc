@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "config/rebuild/deleted_ids.h"
 #include "wire/codec.h"
 #include "wire/server_set.h"
 
@@ -41,6 +42,28 @@ void CommandSender::announce_removed_gateways() {
   }
 }
 
+void CommandSender::announce_deleted_ids() {
+  if (chains_.catalog.get_phase() != LeaderPhase::kActive || chains_.queue.is_backlogged()) {
+    return;
+  }
+  const MetadataState& committed = chains_.catalog.committed;
+  if (const decltype(share_inputs_) inputs(committed.get_volume_names().size(),
+                                           committed.get_cluster().last_volume_id(),
+                                           committed.get_server_numbers());
+      std::exchange(share_inputs_, inputs) != inputs) {
+    deleted_id_shares_ = make_deleted_id_shares(committed);
+  }
+  for (const auto& [id, share] : deleted_id_shares_) {
+    std::optional<proto::DeletedIdShare>& sent = recipients_[id].sent_deleted_ids;
+    if (is_commandable(chains_.get_server(id)) &&
+        (!sent || !std::ranges::equal(sent->bounds(), share.bounds()))) {
+      sent = share;
+      sent->set_term(chains_.catalog.term);
+      queue_command(id, proto::ServerCommands::kDeletedIdShareFieldNumber, *sent);
+    }
+  }
+}
+
 std::uint64_t CommandSender::get_sent_revision(NodeId server) const {
   const auto entry = recipients_.find(server);
   return entry == recipients_.end() ? 0 : entry->second.sent_revision;
@@ -67,6 +90,7 @@ void CommandSender::send_commands() {
     Recipient& recipient = recipients_.at(id);
     if (transport_.get_queued_bytes(id, Lane::kBulk) > kMaxQueuedCommandBytes) {
       count_probe("config.commands_dropped");
+      recipient.sent_deleted_ids.reset();
     } else if (catalog.get_phase() == LeaderPhase::kActive) {
       header.set_incarnation(chains_.get_server(id).heartbeat.incarnation());
       *header.mutable_stamp_offer() =

@@ -111,6 +111,12 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
     is_metadata_dirty_ = true;
     store_metadata();
   }
+  if (commands.has_deleted_id_share() &&
+      !std::ranges::equal(commands.deleted_id_share().bounds(),
+                          metadata_.deleted_id_share().bounds())) {
+    *metadata_.mutable_deleted_id_share() = commands.deleted_id_share();
+    exercise_disk([] {});
+  }
   for (const proto::Seal& seal : commands.seals()) {
     is_metadata_dirty_ |= seal.volume_id() > metadata_.highest_volume_id();
     metadata_.set_highest_volume_id(std::max(metadata_.highest_volume_id(), seal.volume_id()));
@@ -342,6 +348,7 @@ void ReplicaTable::send_registration(proto::Registration registration, bool incl
     exclusion_.close_term(metadata_.highest_term());  // The rebuild would miss a later successor.
     *registration.mutable_deleted_volume_ids() = metadata_.deleted_volume_ids();
     registration.mutable_deleted_volume_ids()->MergeFrom(metadata_.partly_deleted_volume_ids());
+    *registration.mutable_deleted_id_share() = metadata_.deleted_id_share();
     registration.set_zone_format(metadata_.zone_format());
     registration.set_zone_servers(metadata_.zone_servers());
     *registration.mutable_removed_gateways() = metadata_.removed_gateways();

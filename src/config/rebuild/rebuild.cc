@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "config/catalog/missed_servers.h"
 #include "config/catalog/volume_ids.h"
+#include "config/rebuild/deleted_ids.h"
 #include "config/rebuild/missed_specs.h"
 #include "wire/codec.h"
 #include "wire/server_set.h"
@@ -97,6 +98,9 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
   }
   for (const VolumeId id : registration.deleted_volume_ids()) {
     deletion_terms_[id] = std::max(deletion_terms_[id], registration.highest_term());
+  }
+  if (registration.is_for_rebuild()) {
+    deleted_id_shares_[server] = registration.deleted_id_share();
   }
   for (const proto::Revocation& revocation : registration.revocations()) {
     revoked_identities_.insert(revocation.identity());
@@ -256,6 +260,24 @@ bool Rebuild::is_gone(const proto::Volume& volume, bool has_missing_servers) con
            return reported_servers_.contains(server) &&
                   !is_disk_lost(health_.get_server(server), member.disk_id());
          });
+}
+
+// Treats each known volume in a share like one whose deletion that server remembers.
+void Rebuild::add_shared_deletions() {
+  std::set<std::uint64_t> known_ids;
+  std::ranges::copy(catalog_.committed.get_volumes() | std::views::keys,
+                    std::inserter(known_ids, known_ids.end()));
+  std::ranges::copy(activations_ | std::views::keys, std::inserter(known_ids, known_ids.end()));
+  for (const auto& [server, share] : deleted_id_shares_) {
+    for (auto [begin, end] : list_deleted_ranges(share)) {
+      highest_volume_id_ = std::max<VolumeId>(highest_volume_id_, end - 1);
+      for (auto id = known_ids.lower_bound(begin); id != known_ids.end() && *id < end; ++id) {
+        deletion_terms_[*id] = std::max(deletion_terms_[*id], share.term());
+        deleted_ranges_.push_back({std::exchange(begin, *id + 1), *id});
+      }
+      deleted_ranges_.push_back({begin, end});
+    }
+  }
 }
 
 // A server with `term` remembers a deletion of `volume`. The leader of a current store has judged
@@ -489,10 +511,17 @@ void Rebuild::write_id_ranges() {
   for (const auto& [first_id, range] : catalog_.committed.get_id_ranges()) {
     catalog_.erase_id_range(first_id);
   }
+  std::vector<Interval> ranges = deleted_ranges_;
+  std::ranges::copy(tracked_ids_.get_intervals(), std::back_inserter(ranges));
   for (const VolumeId id : deleted_volumes_) {
-    tracked_ids_.add({id, id + 1});
+    ranges.push_back({id, id + 1});
   }
-  for (const Interval ids : tracked_ids_.get_intervals()) {
+  std::ranges::sort(ranges, {}, &Interval::begin);  // Any other order takes quadratic time.
+  IntervalSet joined;
+  for (const Interval range : ranges) {
+    joined.add(range);
+  }
+  for (const Interval ids : joined.get_intervals()) {
     catalog_.write_id_range(ids);
   }
 }
@@ -517,6 +546,7 @@ void Rebuild::write_state() {
   count_probe("config.rebuild");
   tracked_ids_ = list_tracked_ids(catalog_.committed);
   tenants_ = catalog_.get_tenants();
+  add_shared_deletions();
   write_cluster();
   write_servers();
   write_gateways();

@@ -42,6 +42,7 @@ class Rebuild {
   void update_zone_servers();
   [[nodiscard]] std::vector<NodeId> list_missing_servers() const;
   [[nodiscard]] bool is_gone(const proto::Volume& volume, bool has_missing_servers) const;
+  void add_shared_deletions();
   void judge_deletion(proto::Volume& volume, std::uint64_t term);
   void mark_deleted(proto::Volume& volume);
   void assign_tenant(proto::VolumeSpec& spec);
@@ -79,6 +80,8 @@ class Rebuild {
   IntervalSet tracked_ids_;           // See volume_ids.h.
   std::map<VolumeId, proto::Volume> activations_;
   std::map<VolumeId, std::set<NodeId>> stored_volumes_;  // The servers that reported a replica.
+  std::map<NodeId, proto::DeletedIdShare> deleted_id_shares_;
+  std::vector<Interval> deleted_ranges_;              // Of those shares, without the known volumes.
   std::map<VolumeId, std::uint64_t> deletion_terms_;  // The highest of a server that remembers it.
   std::set<VolumeId> deleted_volumes_;                // Those that the rebuild takes for deleted.
   TenantStates tenants_;                              // The catalog's, until write_tenants.

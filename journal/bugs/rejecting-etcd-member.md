@@ -24,6 +24,4 @@ The existing eviction follows: only once the store is in use, and the member's d
 
 **Test.** `test_member_that_rejects_the_raft_log_is_replaced`, for both lengths of the log. The conditional expected failure is gone.
 
-**Open.** If the returning member's log has the later term, it can be elected, and the others then reject its entries. The [watchdog](etcd-leader-loses-large-packets.md) was meant to depose it.
-But members that have restarted open their client ports only after a commit, so it cannot read their state. Restarting that member after the others have a leader
-ends it. `test_changes_resume_after_a_member_with_a_later_raft_term_returns` is expected to fail, and checks that remedy.
+**Later.** If the returning member's log has the later term, [it can be elected](divergent-etcd-leader.md).

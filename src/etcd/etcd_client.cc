@@ -329,15 +329,16 @@ Status EtcdClient::append_empty_entry(Duration timeout) {
 
 // The client API has no such request, so this uses the protocol between the members.
 Status EtcdClient::start_raft_election(const std::string& peer_address, const RaftStatus& status) {
-  CATENA_ASSIGN_OR_RETURN(const Json member,
-                          parse_response(post("/v3/maintenance/status", "{}", kPeerTimeout)));
-  const HttpRequest request{
-      "POST",
-      "/raft",
-      {{"x-etcd-cluster-id",
-        fmt::format("{:x}", get_integer(get_field(member, "header"), "cluster_id"))},
-       {"x-server-version", get_string(member, "version")}},
-      encode_campaign_order(status)};
+  CATENA_ASSIGN_OR_RETURN(HttpResponse members,
+                          http_.send(peer_address, {"GET", "/members"}, kPeerTimeout));
+  CATENA_ASSIGN_OR_RETURN(const HttpResponse version,
+                          http_.send(peer_address, {"GET", "/version"}, kPeerTimeout));
+  CATENA_ASSIGN_OR_RETURN(const Json versions, parse_response(version.body));
+  const HttpRequest request{"POST",
+                            "/raft",
+                            {{"x-etcd-cluster-id", members.headers["x-etcd-cluster-id"]},
+                             {"x-server-version", get_string(versions, "etcdserver")}},
+                            encode_campaign_order(status)};
   CATENA_ASSIGN_OR_RETURN(const HttpResponse response,
                           http_.send(peer_address, request, kPeerTimeout));
   if (response.status != kHttpNoContent) {

@@ -116,8 +116,8 @@ class EtcdClient {
   Result<RaftStatus> get_raft_status(Duration timeout);
   // Commits a Raft entry that takes no revision.
   Status append_empty_entry(Duration timeout);
-  // Makes the selected member, which has `peer_address` and `status`, campaign although it has a
-  // leader. The others vote as in any election. It has no effect once the term has ended.
+  // Makes the member at `peer_address` campaign although it has a leader. The others vote as in any
+  // election. It has no effect once the term of `status` has ended, unless that is 0.
   Status start_raft_election(const std::string& peer_address, const RaftStatus& status);
   // Must be sent to the Raft leader.
   Status move_raft_leader(std::uint64_t member_id);

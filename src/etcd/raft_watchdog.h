@@ -17,7 +17,8 @@ bool is_log_stalled(Duration duration, absl::FunctionRef<bool()> try_read,
 // A Raft leader whose heartbeats arrive keeps its followers from holding an election, even if no
 // entry of it reaches them: its host loses large packets, or its log contradicts theirs. etcd hands
 // the leadership only to a member with the whole log. So this makes the member of `config.id`
-// campaign if a majority follow one leader and commit nothing. It returns after `stop`.
+// campaign if a majority follow one leader, or are still starting, and commit nothing. It returns
+// after `stop`.
 void run_raft_watchdog(EtcdClient& client, const NodeConfig& config, const std::stop_token& stop);
 
 }  // namespace catena

@@ -153,7 +153,6 @@ def test_member_that_rejects_the_raft_log_is_replaced(cluster, lost_entry_count)
     assert list_volume_names(cluster) == ["a", "b"]
 
 
-@pytest.mark.open_bug
 def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
     """Its log counts as the latest, so it can be elected, but the others reject its entries."""
     save_started_members(cluster)
@@ -178,15 +177,10 @@ def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
     cluster.start(current, lagging)
     wait_until(lambda: "failed to publish local member" in log.read_text(), HEAL_TIMEOUT)
     cluster.start(restored)
-    has_resumed = (wait_for_status(cluster, bool, 15)
-                   and cluster.try_command("volume", "update", "b", "--iops-limit", 1000)
-                   and wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT))
 
-    if not has_resumed:
-        cluster.kill(current)  # The documented remedy, whose failure is not an expected one.
+    assert wait_for_status(cluster, bool, HEAL_TIMEOUT)
+    assert wait_until(lambda: cluster.try_command("volume", "update", "b", "--iops-limit", 1000),
+                      HEAL_TIMEOUT)
     cluster.run_command("volume", "create", "c", "--size", "4M")
-    require_condition(wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT),
-                      "the member was not replaced")
-    names = list_volume_names(cluster)
-    require_condition(names == ["b", "c"], f"{names=}, expected b and c")
-    assert has_resumed
+    assert wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT)
+    assert list_volume_names(cluster) == ["b", "c"]

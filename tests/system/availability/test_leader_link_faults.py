@@ -122,13 +122,17 @@ def drop_large_packets_of_etcd_member(cluster, is_leader):
         if node.startswith("config") and is_beside_etcd_leader(cluster, node) == is_leader))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="an election of etcd just before the fault avoids the wait")
+@pytest.mark.open_bug
 def test_change_is_prompt_when_etcd_leader_starts_to_lose_large_packets(cluster):
-    drop_large_packets_of_etcd_member(cluster, is_leader=True)
-    start_time = time.monotonic()
-    cluster.run_process("volume", "create", "v", "--size", "1M", "--count", 200)
-    assert time.monotonic() - start_time < 2
+    """Every round must be prompt. In a single one, an election of etcd just before the fault may
+    avoid the wait."""
+    for round_number in range(5):
+        drop_large_packets_of_etcd_member(cluster, is_leader=True)
+        start_time = time.monotonic()
+        cluster.run_process("volume", "create", f"v{round_number}-", "--size", "1M", "--count", 200)
+        assert time.monotonic() - start_time < 2
+        set_filter_rules()
+        require_condition(cluster.wait_for_health(), "not healthy after the fault")
 
 
 @pytest.mark.parametrize("is_leader", [False, True], ids=["control_follower", "leader"])

@@ -173,6 +173,14 @@ TEST_F(RevocationGuardTest, SnapshotWithoutAReaderPreventsNoRevocation) {
   EXPECT_TRUE(try_revocation());
 }
 
+TEST_F(RevocationGuardTest, SnapshotLookupLongBeforeTheGatewaysLastReportPreventsNoRevocation) {
+  open_snapshot();
+  cluster_->get_network().heal();
+  world_.run_for(90s);
+  cut_off_from_config_service(kFirstGateway);
+  EXPECT_TRUE(try_revocation());
+}
+
 TEST_F(RevocationGuardTest, SnapshotReaderOnASilentGatewayIsSeenAlsoAfterAChainChange) {
   open_snapshot();
   EXPECT_FALSE(try_revocation());

@@ -504,8 +504,9 @@ proto::ReplicaStatus Replica::make_status() {
           std::min(status.snapshots().snapshot_bytes(),
                    subtract_saturating(reported_used_blocks_, live_blocks_.count) * kBlockSize));
     }
-    for (const NodeId gateway : snapshot_gateways_) {
+    for (const auto& [gateway, time] : snapshot_lookups_) {
       status.add_snapshot_gateways(std::to_underlying(gateway));
+      status.add_snapshot_lookup_ages_ns((context_.loop.get_time() - time).count());
     }
     status.set_record_revision(log_->get_activation().revision());
     log_->get_owner_table().fill_status(status);
@@ -539,11 +540,16 @@ bool Replica::is_obsolete(TimePoint now) const {
 }
 
 void Replica::record_snapshot_lookup(NodeId gateway) {
-  if (std::ranges::count(snapshot_gateways_, strip_shard(gateway)) == 0 &&
-      snapshot_gateways_.size() <= kMaxSnapshotGatewayCount) {
-    snapshot_gateways_.push_back(snapshot_gateways_.size() < kMaxSnapshotGatewayCount
-                                     ? strip_shard(gateway)
-                                     : NodeId::kNone);
+  auto entry = std::ranges::find(snapshot_lookups_, strip_shard(gateway),
+                                 &std::pair<NodeId, TimePoint>::first);
+  if (entry != snapshot_lookups_.end()) {
+    entry->second = context_.loop.get_time();
+  } else if (snapshot_lookups_.size() > kMaxSnapshotGatewayCount) {
+    snapshot_lookups_.back().second = context_.loop.get_time();
+  } else {
+    snapshot_lookups_.emplace_back(
+        snapshot_lookups_.size() < kMaxSnapshotGatewayCount ? strip_shard(gateway) : NodeId::kNone,
+        context_.loop.get_time());
   }
 }
 
@@ -606,7 +612,7 @@ void Replica::stop_service() {
   seal_lifetime_.reset();
   member_.reset();
   held_requests_.clear();
-  snapshot_gateways_.clear();
+  snapshot_lookups_.clear();
   log_fetcher_.reset();
   fetched_prepare_.reset();
 }

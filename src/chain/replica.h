@@ -136,7 +136,7 @@ class Replica {
   LiveBlocks live_blocks_;
   TimePoint last_command_time_;
   GrantedLeases leases_;
-  std::vector<NodeId> snapshot_gateways_;                         // See ReplicaStatus.
+  std::vector<std::pair<NodeId, TimePoint>> snapshot_lookups_;    // See ReplicaStatus.
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.
 
   // Of the first fetch since the seal. The leader and a standby runner may choose different base

@@ -12,6 +12,10 @@
 namespace catena::config {
 namespace {
 
+// From the lookup of a snapshot until a gateway's report has its reader. NBD's negotiation may take
+// 30 s of it.
+constexpr Duration kMaxReaderReportDelay = 60s;
+
 // The other members learn of a commit after the tail, and a restarted one may have forgotten it.
 bool includes_every_commit(const proto::Volume& record, NodeId server,
                            const proto::ReplicaStatus& status) {
@@ -161,13 +165,23 @@ bool may_have_snapshot_reader(const ChainTable& chains, const VolumeState& volum
                               const StatusesByServer& statuses, std::span<const NodeId> gateways,
                               TimePoint time) {
   const proto::Volume& record = volume.record.volume();
-  const auto is_selected = [&](std::uint32_t gateway) {
-    return gateway == 0 || std::ranges::count(gateways, NodeId{gateway}) != 0;
+  const auto has_unreported_lookup = [&](const proto::ReplicaStatus& status) {
+    for (int index = 0; index < status.snapshot_gateways_size(); ++index) {
+      const NodeId gateway{status.snapshot_gateways(index)};
+      const Duration age(index < status.snapshot_lookup_ages_ns_size()
+                             ? status.snapshot_lookup_ages_ns(index)
+                             : 0);
+      if ((gateway == NodeId::kNone || std::ranges::count(gateways, gateway) != 0) &&
+          chains.get_time() - age + kMaxReaderReportDelay >= time) {
+        return true;
+      }
+    }
+    return false;
   };
   const auto may_have_served = [&](const proto::Member& member) {
     const auto status = statuses.find(NodeId{member.server()});
     return status == statuses.end() || status->second.active_epoch() != record.epoch() ||
-           std::ranges::any_of(status->second.snapshot_gateways(), is_selected);
+           has_unreported_lookup(status->second);
   };
   // A server of version 0.3.0 lists no gateway.
   return !chains.catalog.is_format_4_enabled() || volume.activation_time >= time ||

@@ -7,6 +7,7 @@
  * - A seal and its report are one step. The leader may never hear a member or the gateway.
  * - A chain change is one step, and commits the records that the tail has.
  * - A deposed leader commits nothing.
+ * - A closed member's reads of snapshots change no state, and are left out.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
  */
@@ -19,7 +20,12 @@ bool has_record[2];  /* Of the client. */
 bool has_committed[2];
 bool is_connected;   /* To its gateway. */
 bool is_admitted;
-bool is_deleted;
+bool is_deleted;     /* Or hidden, if it has clones. */
+
+/* On the members. */
+bool is_hidden;
+bool has_standby_change;
+bool is_standby_hidden;
 
 /* In the leader's memory. */
 bool is_closed;    /* A member has reported a seal, and no change has followed. */
@@ -31,10 +37,11 @@ byte election_count;
 active proctype run_client() {
   is_connected = true;
 end_head:
-  d_step { !is_sealed[HEAD] -> has_record[HEAD] = true }
+  d_step { !is_sealed[HEAD] && !is_hidden -> has_record[HEAD] = true }
 end_tail:
   d_step {
-    !is_sealed[TAIL] -> has_record[TAIL] = true; has_committed[TAIL] = true; is_admitted = true
+    !is_sealed[TAIL] && !is_hidden ->
+    has_record[TAIL] = true; has_committed[TAIL] = true; is_admitted = true
   }
 end_commit:
   d_step { !is_sealed[HEAD] -> has_committed[HEAD] = true }
@@ -44,6 +51,7 @@ inline seal_member(member) {
 #ifndef MISTAKE_STATUS_REPLACES_SEAL
   is_sealed[member] = true;
 #endif
+  has_standby_change = false;
   is_closed = true;
 #ifdef MISTAKE_UNCOMMITTED_RECORD_IS_IGNORED
   is_unused = !has_committed[member]
@@ -67,6 +75,7 @@ end:
   :: d_step { /* A chain change, which needs no memory of the closure. */
     !is_decided && change_count < MAX_CHANGES ->
     change_count++;
+    has_standby_change = false;
     is_sealed[HEAD] = false;
     is_sealed[TAIL] = false;
 #ifndef MISTAKE_CLOSURE_OUTLASTS_CHANGE
@@ -74,12 +83,43 @@ end:
     is_unused = false
 #endif
   }
+  :: d_step { /* The seals of a change that the members can finish. */
+#ifdef MISTAKE_STANDBY_CHANGE_PRECEDES_COMMIT
+    change_count < MAX_CHANGES ->
+#else
+    (!is_decided || is_deleted) && change_count < MAX_CHANGES ->
+#endif
+    change_count++;
+    has_standby_change = true;
+#ifndef MISTAKE_STANDBY_CHANGE_KEEPS_OLD_SPEC
+    is_standby_hidden = is_deleted;
+#endif
+    is_closed = false;
+    is_unused = false
+  }
   :: d_step {
     !is_deleted && election_count < MAX_ELECTIONS ->
     election_count++;
     is_closed = false;
     is_unused = false;
     is_decided = false
+  }
+  od
+}
+
+active proctype run_members() {
+end:
+  do
+  :: d_step {
+#ifdef MISTAKE_CLOSURE_TIMES_OUT
+    true ->
+#else
+    has_standby_change ->
+#endif
+    has_standby_change = false;
+    is_hidden = is_standby_hidden;
+    is_sealed[HEAD] = false;
+    is_sealed[TAIL] = false
   }
   od
 }

@@ -20,7 +20,7 @@ a chain that does not serve, and changes it at the first request. `spec/deletion
 | Without a reachable member, trust the gateways' reports, as before | Rejected. The chain may serve beyond a partition; Spin finds the loss (`GATEWAY_REPORT_SUFFICES`) |
 
 **Cost.** One more round trip for each deletion. A volume none of whose members is reachable or known to have lost its disk now needs `--force`.
-The clones of a deleted parent wait for one chain change. If the config service fails during a closure, that volume and its clones wait until it returns.
+The clones of a deleted parent wait for one chain change. If the config service fails during a closure, that volume waits until it returns, and at first [its clones did too](closure-stalled-clones.md).
 
 **A regression,** found by an independent tester (a model): with two of a parent's three servers cut off from the config service alone, the leader sealed the third, and no
 change could follow, so the clones stalled until the cut ended. A volume with clones is now closed only while two members report, and otherwise needs `--force`

@@ -142,6 +142,24 @@ TEST_F(ClientGuardTest, NextLeaderOpensTheVolumeOfADeletionThatHasNotCommitted) 
   EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
 }
 
+TEST_F(ClientGuardTest, NextLeaderOpensAnIdleVolumeBeforeAnotherOutage) {
+  const Node& leader = cluster_->get_node(cluster_->get_metadata_cluster().get_leader());
+  leader.process->get_loop().defer([&] {  // Nothing repeats this attempt.
+    leader.config->handle_admin_request(parse_admin_request("delete_volume { name: 'v1' }"),
+                                        [](const auto&) {});
+  });
+  wait_for_seals();
+  wait_for_reports();
+  stop_config_service();
+  world_.run_for(5s);
+  start_config_service();
+  world_.run_for(10s);
+  stop_config_service();
+  start_guest();
+  complete_write(kFirstBlock);
+  EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
+}
+
 class RevocationGuardTest : public ClientGuardTest {
  protected:
   RevocationGuardTest() {

@@ -72,6 +72,13 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
   }
 }
 
+void ChainMember::close() {
+  replicator_.stop();
+  sequencer_.reset();
+  snapshots_.reset();
+  ownership_.reset();
+}
+
 void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer payload) {
   if (!sequencer_) {
     if (start_relay(sender)) {

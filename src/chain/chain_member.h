@@ -45,6 +45,10 @@ class ChainMember {
   // Returns the gateway whose write the head received last, or kNone.
   [[nodiscard]] NodeId get_last_writer() const { return last_writer_; }
 
+  // From then on it stores and commits no record, and must get only reads and lease grants.
+  void close();
+  [[nodiscard]] bool is_closed() const { return replicator_.is_stopped(); }
+
   // The caller has checked the epoch of each message.
   void handle_write(NodeId sender, WriteRequest request, Buffer payload);
   void handle_ownership_request(NodeId sender, OwnershipHandler::Request request);

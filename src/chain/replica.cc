@@ -63,7 +63,12 @@ void Replica::apply_seal(const proto::Seal& seal) {
   if (epoch <= std::max({sealed_epoch_, get_prepared_epoch(), deleted_epoch_})) {
     return;
   }
-  stop_service();
+  if (seal.is_closure() && member_) {
+    seal_lifetime_.reset();
+    member_->close();
+  } else {
+    stop_service();
+  }
   sealed_epoch_ = epoch;
   if (change_runner_ && change_runner_->get_epoch() != epoch) {
     change_runner_.reset();
@@ -75,7 +80,8 @@ void Replica::apply_seal(const proto::Seal& seal) {
 }
 
 void Replica::handle_seal(const proto::Seal& seal) {
-  if (seal.has_standby_change() && find_member(seal.standby_change().previous_epoch()) != nullptr) {
+  if (seal.has_standby_change() && seal.epoch() > sealed_epoch_ &&
+      find_snapshot_member(seal.standby_change().previous_epoch()) != nullptr) {
     change_runner_ = make_change_runner(seal.standby_change());
     change_runner_->start_standby();
   }
@@ -194,6 +200,11 @@ void Replica::apply_prepare(const proto::Prepare& command, bool is_log_announced
 }
 
 void Replica::handle_activation(const proto::Volume& volume) {
+  // A closed member stays closed, but the epoch that its standby runner starts needs this spec.
+  if (!is_active() && find_snapshot_member(volume.epoch()) != nullptr &&
+      volume.revision() > log_->get_activation().revision()) {
+    log_->set_activation(volume, nullptr);
+  }
   if (change_runner_ && change_runner_->is_standby() &&
       change_runner_->get_epoch() == volume.epoch()) {
     change_runner_->forward_activation(volume);
@@ -400,7 +411,7 @@ void Replica::handle_log_reply(NodeId sender, const LogReply& reply, Buffer body
 }
 
 void Replica::handle_lease_request(NodeId sender, Lease lease) {
-  const ChainMember* member = find_member(lease.epoch);
+  const ChainMember* member = find_snapshot_member(lease.epoch);
   if (member == nullptr) {
     // The reader may be activated first, and would repeat its request only in a later tick.
     try_hold_request(lease.epoch,
@@ -468,7 +479,11 @@ proto::ReplicaStatus Replica::make_status() {
   status.set_volume_id(volume_);
   status.set_sequence(++context_.status_sequence);
   status.set_sealed_epoch(sealed_epoch_);
-  status.set_active_epoch(member_ ? member_->get_position().epoch : Epoch{0});
+  if (is_active()) {
+    status.set_active_epoch(member_->get_position().epoch);
+  } else if (member_) {
+    status.set_closed_epoch(member_->get_position().epoch);
+  }
   if (log_) {
     status.set_prepared_epoch(std::max<Epoch>(log_->get_prepared_epoch(), 1));
     status.set_previous_epoch(log_->get_previous_epoch());

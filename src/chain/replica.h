@@ -72,9 +72,13 @@ class Replica {
 
   // Returns null unless the replica serves `epoch`.
   [[nodiscard]] ChainMember* find_member(Epoch epoch) const {
+    return is_active() ? find_snapshot_member(epoch) : nullptr;
+  }
+  // Also returns a member that a closure has limited to the reads of snapshots.
+  [[nodiscard]] ChainMember* find_snapshot_member(Epoch epoch) const {
     return member_ && member_->get_position().epoch == epoch ? member_.get() : nullptr;
   }
-  [[nodiscard]] bool is_active() const { return member_ != nullptr; }
+  [[nodiscard]] bool is_active() const { return member_ && !member_->is_closed(); }
   [[nodiscard]] Epoch get_sealed_epoch() const { return sealed_epoch_; }
   // Returns null if nothing is stored.
   [[nodiscard]] const ReplicaLog* find_log() const { return log_ ? &*log_ : nullptr; }

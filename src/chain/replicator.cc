@@ -366,6 +366,9 @@ void Replicator::schedule_flush() {
 }
 
 void Replicator::flush() {
+  if (is_stopped_) {
+    return;
+  }
   CATENA_CHECK(local_durable_index_ <= syncing_index_ && syncing_index_ <= log_.get_last_index() &&
                    forwarded_index_ <= log_.get_last_index() &&
                    log_.get_commit_index() <=

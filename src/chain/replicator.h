@@ -29,6 +29,9 @@ class Replicator {
 
   void handle_progress(const Progress& progress, std::optional<Record> record);
   void handle_commit(const Commit& commit);
+  // Ends all commits and messages. The caller delivers no further one, and appends nothing.
+  void stop() { is_stopped_ = true; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   // Asks the later members for their state, which also reveals and repairs lost messages.
   void probe_chain();
   // Asks the later members not to delay the commit of `index`.
@@ -140,6 +143,7 @@ class Replicator {
   Timer refill_timer_;
   Backoff refill_backoff_{1ms, 100ms};
 
+  bool is_stopped_ = false;
   bool is_flush_scheduled_ = false;
   bool must_probe_successor_ = false;
   CommitNeed commit_need_ = CommitNeed::kUrgent;  // Each epoch starts with an unrequested Commit.

@@ -136,6 +136,14 @@ void dispatch_owner_answer(ReplicaTable& table, NodeId sender, const Buffer& bod
   }
 }
 
+// A closed member serves those who have opened a snapshot, such as clones, and admits no others.
+ChainMember* find_reading_member(const Replica& replica, const ReadRequest& request,
+                                 std::optional<ReadView> view) {
+  return view && view->snapshot_id != 0 && request.kind != ReadKind::kSnapshotTable
+             ? replica.find_snapshot_member(request.epoch)
+             : replica.find_member(request.epoch);
+}
+
 // Runs `handler` with the member that serves the read's epoch, or refuses the read.
 template <typename Handler>
 void dispatch_read(ReplicaTable& table, NodeId gateway, const ReadRequest& request,
@@ -144,7 +152,8 @@ void dispatch_read(ReplicaTable& table, NodeId gateway, const ReadRequest& reque
   if (replica != nullptr && request.kind == ReadKind::kSnapshotTable) {
     replica->record_snapshot_lookup(gateway);
   }
-  if (ChainMember* member = replica == nullptr ? nullptr : replica->find_member(request.epoch)) {
+  if (ChainMember* member =
+          replica == nullptr ? nullptr : find_reading_member(*replica, request, view)) {
     // A hidden volume is reverted, so a gateway that is cut off must not use its live blocks.
     if (const proto::Volume& record = replica->find_log()->get_activation();
         request.max_interval_count == kRecordQuery ||
@@ -241,8 +250,10 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
       });
       break;
     case MessageType::kLeaseGrant:
-      dispatch_to_member<Lease>(table, body, [&](ChainMember& member, const Lease& lease) {
-        member.handle_lease_grant(sender, lease);
+      dispatch_to_replica<Lease>(table, body, [&](const Replica& replica, const Lease& lease) {
+        if (ChainMember* member = replica.find_snapshot_member(lease.epoch)) {
+          member->handle_lease_grant(sender, lease);
+        }
       });
       break;
     case MessageType::kLogRequest:

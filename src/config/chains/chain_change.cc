@@ -93,6 +93,15 @@ void handle_progress(ChainTable& chains, VolumeState& volume) {
   }
 }
 
+// The members must not start an epoch that admits clients once the deletion may be committed.
+bool is_hiding_uncommitted(const ChainTable& chains, const VolumeState& volume) {
+  if (!volume.record.volume().spec().is_hidden()) {
+    return false;
+  }
+  const proto::VolumeRecord* committed = chains.catalog.committed.find_volume(volume.id);
+  return committed == nullptr || !committed->volume().spec().is_hidden();
+}
+
 // Returns whether the old chain may still work, and its members would reach the leader's decision.
 // A full head makes the order independent of which other members become full during the change.
 bool can_members_finish(const ChainTable& chains, const VolumeState& volume) {
@@ -100,11 +109,14 @@ bool can_members_finish(const ChainTable& chains, const VolumeState& volume) {
   const proto::Member* head = find_member(record, volume.change->members.front().server);
   const auto may_be_active = [&](const proto::Member& member) {
     const MemberState state = get_member_state(chains, volume, member);
-    return state != MemberState::kInactive && state != MemberState::kLost;
+    const ReplicaState* replica = find_replica(volume, NodeId{member.server()});
+    return state == MemberState::kInactive
+               ? replica != nullptr && replica->closed_epoch == record.epoch()
+               : state != MemberState::kLost;
   };
   return record.epoch() != 0 && !volume.record.is_rebuilt() && !volume.change->is_salvage &&
-         !volume.change->freshness_limit && std::ranges::all_of(record.members(), may_be_active) &&
-         head != nullptr && head->is_full();
+         !is_hiding_uncommitted(chains, volume) && !volume.change->freshness_limit &&
+         std::ranges::all_of(record.members(), may_be_active) && head != nullptr && head->is_full();
 }
 
 void send_phase_commands(ChainTable& chains, VolumeState& volume) {
@@ -127,6 +139,11 @@ void send_phase_commands(ChainTable& chains, VolumeState& volume) {
       proto::Seal seal = coordinator.make_seal(participant);
       if (has_standby && participant.was_member && coordinator.is_member(participant)) {
         *seal.mutable_standby_change() = make_delegation(chains, volume);
+        if (volume.record.volume().spec().is_hidden()) {  // A closed member does not know that.
+          chains.get_actions().queue_command(
+              server.id, proto::ServerCommands::kActivationsFieldNumber,
+              chains.catalog.committed.find_volume(volume.id)->volume());
+        }
       }
       chains.get_actions().queue_command(server.id, proto::ServerCommands::kSealsFieldNumber, seal);
     }
@@ -296,7 +313,7 @@ bool can_start_change(const ChainTable& chains, const VolumeState& volume) {
   return is_between_changes(volume.phase) && !volume.decision &&
          chains.get_time() >= volume.retry_time && !chains.needs_new_term &&
          find_later_chain_holder(chains, volume) == NodeId::kNone &&
-         !is_successor_awaited(chains, volume);
+         !is_hiding_uncommitted(chains, volume) && !is_successor_awaited(chains, volume);
 }
 
 void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& members) {

@@ -49,6 +49,7 @@ void send_seals(ChainTable& chains, const VolumeState& volume) {
   proto::Seal seal;
   seal.set_volume_id(volume.id);
   seal.set_epoch(volume.closure->epoch);
+  seal.set_is_closure(true);
   for (const NodeId server : list_reporting_members(chains, volume)) {
     chains.get_actions().queue_command(server, proto::ServerCommands::kSealsFieldNumber, seal);
   }

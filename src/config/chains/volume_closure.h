@@ -4,8 +4,8 @@
 
 // A closed volume admits no new client: the leader has sealed its members and starts no change. A
 // seal's report lists the clients, so the check and the closing are one step of that member.
-// Nothing is stored, and the next chain change of any leader opens the volume. See
-// spec/deletion.pml.
+// Its clones go on reading. Nothing is stored, and the next chain change of any leader opens the
+// volume. See spec/deletion.pml.
 
 namespace catena::config {
 

@@ -34,6 +34,7 @@ struct ReplicaState {
   Epoch prepared_epoch = 0;  // 0 if the replica does not exist.
   Epoch sealed_epoch = 0;
   Epoch active_epoch = 0;
+  Epoch closed_epoch = 0;
   std::uint64_t record_revision = 0;
   std::uint64_t attachment_sequence = 0;
   std::uint64_t used_bytes = 0;

@@ -78,7 +78,7 @@ void ChangeQueue::set_blocked(VolumeId id, std::optional<std::uint64_t> bytes) {
 void ChangeQueue::retry_blocked_volumes() {
   std::uint64_t headroom = 0;
   for (const Server& server : zone_.get_servers()) {
-    if (server.accepts_new_replicas()) {
+    if (accepts_missing_copies(server)) {
       headroom = std::max(headroom, server.get_headroom(kNewCopyFloorPercent));
     }
   }

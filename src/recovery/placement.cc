@@ -13,7 +13,20 @@ constexpr std::size_t kSampleCount = 8;
 constexpr double kExtraLinkCost = 0.25;
 constexpr double kMemberRatioCost = 0.5;  // Thin volumes are empty when they are placed.
 
+bool is_available(const Server& server, const PlacementRequest& request) {
+  if (request.is_last_resort) {
+    return server.is_up();
+  }
+  return request.volume != nullptr && request.volume->copy_count < kCopyCount
+             ? accepts_missing_copies(server)
+             : server.accepts_new_replicas();
+}
+
 }  // namespace
+
+bool accepts_missing_copies(const Server& server) {
+  return server.is_up() && !server.view.is_draining && !server.view.is_held_down;
+}
 
 Result<PlannedChain> Placement::place_volume() const {
   PlacementRequest request{.floor_percent = kSpaceReservePercent, .is_empty_at_first = true};
@@ -67,7 +80,7 @@ ServerIndex Placement::choose_server(const PlacementRequest& request) const {
     for (const ServerIndex index : sample_candidates(request)) {
       consider_server(zone_.get_server(index));
     }
-    if (best_server != kNoServer && !best_cost.is_busy &&
+    if (best_server != kNoServer && !best_cost.is_in_maintenance && !best_cost.is_busy &&
         has_best_spread(zone_.get_server(best_server), request.peers)) {
       return best_server;
     }
@@ -128,10 +141,7 @@ bool Placement::is_eligible(const Server& server, const PlacementRequest& reques
 }
 
 bool Placement::is_admissible(const Server& server, const PlacementRequest& request) const {
-  const bool is_available = request.is_last_resort ? server.is_up() && !server.view.is_draining &&
-                                                         !server.view.is_in_maintenance
-                                                   : server.accepts_new_replicas();
-  if (!is_available || std::ranges::count(request.peers, server.index) > 0 ||
+  if (!is_available(server, request) || std::ranges::count(request.peers, server.index) > 0 ||
       std::ranges::count(request.excluded, server.view.id) > 0) {
     return false;
   }
@@ -215,7 +225,8 @@ Placement::Cost Placement::get_cost(const Server& server, const PlacementRequest
       load += kExtraLinkCost * fullness;
     }
   }
-  return {count_conflicts(server, request.peers), request.bytes > 0 && is_busy(server), load};
+  return {server.view.is_in_maintenance, count_conflicts(server, request.peers),
+          request.bytes > 0 && is_busy(server), load};
 }
 
 }  // namespace catena::recovery

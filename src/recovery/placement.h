@@ -31,13 +31,16 @@ struct PlacementRequest {
   std::uint64_t floor_percent = kNewCopyFloorPercent;
   bool is_backfilled = false;      // It then replaces the blocks of a replica that the server has.
   bool is_empty_at_first = false;  // A new volume or a temporary member.
-  bool is_last_resort = false;     // Guests wait, so a server that is held down is admissible.
+  bool is_last_resort = false;     // Guests wait, so every running server is admissible.
   std::function<bool(const Server&)> filter;  // If set, must accept the server.
 };
 
-// Chooses servers by, in this order: distinct rows, racks and hosts, an idle inbound budget, and
-// the sum of load and of a penalty for links beyond RecoverySettings::max_neighbors. A choice is a
-// function of the zone's state and the seed.
+// Whether `server` may take a replica of a volume that lacks a copy, which one in maintenance may.
+[[nodiscard]] bool accepts_missing_copies(const Server& server);
+
+// Chooses servers by, in this order: no maintenance, distinct rows, racks and hosts, an idle
+// inbound budget, and the sum of load and of a penalty for links beyond
+// RecoverySettings::max_neighbors. A choice is a function of the zone's state and the seed.
 class Placement {
  public:
   Placement(const Zone& zone, std::uint64_t seed) : zone_(zone), seed_(seed) {}
@@ -58,6 +61,7 @@ class Placement {
 
  private:
   struct Cost {
+    bool is_in_maintenance = false;
     Conflicts conflicts{};
     bool is_busy = false;
     double load = 0;

@@ -354,13 +354,13 @@ void require_verification(const Zone& zone, const Volume& volume, VolumePlan& pl
 // Returns a server with space for `demand` as a last resort for a second member, or null.
 // Waiting I/O goes before the space that copies have yet to reserve, and a replica that has no
 // space to catch up, or whose copy has kept failing, may still take new writes. So may a server
-// that is held down.
+// that is held down, draining or in maintenance.
 const Server* find_last_resort_server(const Zone& zone, const Placement& placement,
                                       const PlacementRequest& request, const SpaceDemand& demand) {
   const auto get_rank = [&](const Server& server) {
     const Replica* replica = request.volume->find_replica(server.index);
     return std::tuple(!has_space_for_write(*request.volume, server, demand),
-                      server.view.is_held_down,
+                      server.view.is_held_down, !server.accepts_new_replicas(),
                       replica != nullptr && zone.now < replica->exclusion_end,
                       placement.count_conflicts(server, request.peers), ~get_free_bytes(server));
   };

@@ -57,6 +57,15 @@ class PlannerTest : public ::testing::Test {
                              now_);
   }
 
+  void start_maintenance(std::uint32_t number) {
+    scheduler_.update_server({.id = get_node(number),
+                              .rack = std::to_string(number),
+                              .capacity_bytes = kGiB,
+                              .is_reachable = true,
+                              .is_in_maintenance = true},
+                             now_);
+  }
+
   proto::ReplicaStatus make_status(Epoch active_epoch, Interval gap = {}) {
     proto::ReplicaStatus status;
     status.set_volume_id(kVolume);
@@ -373,6 +382,48 @@ TEST_F(PlannerTest, HeldDownServerIsTheLastResortForASecondMember) {
   set_server(5, false);
   EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}).value(),
               ElementsAre(make_member(1), make_member(3, true)));
+}
+
+TEST_F(PlannerTest, ServerInMaintenanceOrDrainingIsTheLastResortForASecondMember) {
+  add_member(1);
+  set_server(2, false);
+  start_maintenance(3);
+  set_server(4, true, 0, /*is_draining=*/true);
+  set_server(5, true, kGiB / 2);
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}).value(),
+              ElementsAre(make_member(1), make_member(5, true)));
+  set_server(5, false);
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}).value(),
+              ElementsAre(make_member(1), make_member(3, true)));
+  set_server(3, false);
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}).value(),
+              ElementsAre(make_member(1), make_member(4, true)));
+}
+
+TEST_F(PlannerTest, MissingCopyAvoidsAServerInMaintenance) {
+  start_maintenance(3);
+  start_maintenance(4);
+  set_server(5, true, kGiB / 2);
+  add_member(1);
+  add_member(2);
+  const RecoveryDecisions decisions = fail_grants_until(has_chain_request);
+  ASSERT_EQ(decisions.chain_requests.size(), 1);
+  EXPECT_THAT(decisions.chain_requests.front().members,
+              ElementsAre(make_member(1), make_member(2), make_member(5)));
+}
+
+TEST_F(PlannerTest, BlockedCopyStartsWhenAServerInMaintenanceReturns) {
+  for (const std::uint32_t number : {3, 4, 5}) {
+    set_server(number, false);
+  }
+  add_member(1);
+  add_member(2);
+  ASSERT_FALSE(has_chain_request(fail_grants_until(has_chain_request)));
+  start_maintenance(3);
+  const RecoveryDecisions decisions = fail_grants_until(has_chain_request);
+  ASSERT_EQ(decisions.chain_requests.size(), 1);
+  EXPECT_THAT(decisions.chain_requests.front().members,
+              ElementsAre(make_member(1), make_member(2), make_member(3)));
 }
 
 TEST_F(PlannerTest, WaitingWritesGoBeforeTheSpaceThatACopyIsExpectedToNeed) {

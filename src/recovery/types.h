@@ -45,7 +45,7 @@ struct ServerView {
   bool is_reachable = false;
   bool is_lost = false;  // Removed by the operator, or its disk failed: replaced without hold-down.
   bool is_draining = false;
-  bool is_in_maintenance = false;  // Not replaced while unreachable, and gets no new replica.
+  bool is_in_maintenance = false;  // Not replaced while unreachable, and the last choice of a copy.
   bool is_held_down = false;       // Flapping, slow or stopping: joins no chain for now.
 };
 

@@ -105,6 +105,13 @@ hidden byte other;
 #define IS_SERVED(client) (clients[client].number != 0 && !clients[client].is_stopped)
 #endif
 #define IS_RUNNING(client) (IS_SERVED(client) && !clients[client].has_ended)
+#if defined(MISTAKE_ENDED_CLIENT_IS_FORGOTTEN)
+#define IS_SHARED(client) (!clients[client].has_ended)
+#elif defined(MISTAKE_ONLY_ACCESSES_ARE_SHARED)
+#define IS_SHARED(client) clients[client].has_access
+#else
+#define IS_SHARED(client) true /* With the host's other gateways. */
+#endif
 #define IS_HANDOVER_VALID(number, index) \
   (index > table.first_write_index || (index != 0 && table.min_number <= number))
 #define HAS_OTHER_OWNER (table.owner != 0 && table.owner != SELF.number)
@@ -366,12 +373,13 @@ end:
        SELF.first_access_index = table.index
 #endif
      }
-  :: d_step { /* The first access of a client whose process is also the previous client. */
+  :: d_step { /* The first access of a client whose process is also the previous client. That one
+                 may have ended since this one connected, or may have made no access. */
        CAN_APPEND && IS_RUNNING(client) && !SELF.has_access &&
-       unknown_count < MAX_UNKNOWN_CLIENTS && client > 0 &&
-       IS_RUNNING(client - 1) && clients[client - 1].has_access ->
+       unknown_count < MAX_UNKNOWN_CLIENTS && client > 0 && IS_SERVED(client - 1) ->
        unknown_count++;
        complete_access();
+       SELF.is_alone = false;
        if
        :: (table.outdated_clients & (1 << (client - 1))) != 0 ->
           table.outdated_clients = table.outdated_clients | (1 << client)
@@ -379,9 +387,13 @@ end:
        fi;
 #ifndef MISTAKE_SECOND_GATEWAY_RENEWS_PROCESS
        if
-       :: table.last_writer != clients[client - 1].number ->
-          SELF.first_access_index = (table.min_number > clients[client - 1].number ->
-                                     0 : clients[client - 1].first_access_index)
+       :: IS_SHARED(client - 1) && table.last_writer != clients[client - 1].number ->
+          if
+          :: table.min_number > clients[client - 1].number -> SELF.first_access_index = 0
+          :: table.min_number <= clients[client - 1].number && clients[client - 1].has_access ->
+             SELF.first_access_index = clients[client - 1].first_access_index
+          :: else
+          fi
        :: else
        fi
 #endif

@@ -19,16 +19,6 @@ every volume of the host. An empty file for each record needs one failed `open` 
 **Cost.** An inode and a directory for each volume in use, and a few system calls for each client. Gateways that run as different users or do not share /dev/shm
 do not see each other. The entry of a client that disconnected is removed before its connection closes; a process that does not wait for that can still be refused.
 
-**What remains.** A process whose volume has [lost its writes](../../docs/lost-writes.md) gets EIO only on the gateway that it used. Marking its entry would
-work only while that gateway runs and has heard of the loss, so it was left out.
-
 **Tests.** `test_second_gateway_of_host.py`, and the mistake `SECOND_GATEWAY_RENEWS_PROCESS` of `ownership.pml`.
 
-**Open,** found by an independent tester of the fixes (a model). Each has an expected failure in `test_outdated_process_switches_gateway.py` or
-`test_process_stays_outdated_after_failover.py`. No fix was built yet.
-
-| Fault | Cause | What a fix needs |
-|---|---|---|
-| An outdated process connects to the second gateway, disconnects from the first, and writes. | The lookup runs at the first access, when the entry is gone. | A lookup at `OPEN` that is saved in the record. That still misses a first client whose first access follows it. |
-| An outdated daemon writes through a second gateway that may not trace it. | The entry names only the exited parent. | The fields of `may_be_fork_of` in the entry. Unrelated daemons would then be refused too. |
-| A process that moved to the second gateway after a lost connection gets EPERM on each later connection, once another client has written. Release 0.3.0 let it write. | The first gateway's entry lasts until the process exits. | A way to end that client from another gateway, although its lost connection may still return. |
+This rule had two holes and a regression, and was [replaced](one-client-for-each-host.md).

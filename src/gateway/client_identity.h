@@ -28,6 +28,14 @@ inline bool is_same_client(const proto::ClientIdentity& left, const proto::Clien
           (!left.layout_id().empty() && left.layout_id() == right.layout_id()));
 }
 
+// A fork is recognized by its layout_id, or else only by its command. A client that was a fork
+// itself is then not followed further, or its record would pass among unrelated daemons for ever.
+// `is_interrupted`: its gateway has ended a connection, which a fork may have inherited.
+inline bool may_have_fork(const proto::ClientIdentity& client, bool is_interrupted) {
+  return is_interrupted || !client.layout_id().empty() ||
+         (!client.is_orphan() && client.process() == client.program());
+}
+
 // A fork can edit its arguments in place. It changes their size only by setting a title, which
 // replaces the first one.
 inline bool has_other_arguments(const proto::ClientIdentity& left,

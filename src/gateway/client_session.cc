@@ -1,7 +1,10 @@
 #include "gateway/client_session.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "base/assign_or_return.h"
 #include "base/block.h"
 #include "base/check.h"
 #include "base/probe.h"
@@ -39,7 +42,9 @@ ClientSession::ClientSession(GatewayContext& context, const proto::Volume& volum
       context_(context),
       volume_(volume),
       handler_(handler),
-      retry_timer_(context.loop) {}
+      retry_timer_(context.loop) {
+  record.set_gateway(std::to_underlying(strip_shard(context.node)));
+}
 
 ClientSession::~ClientSession() { end_hold(); }
 
@@ -59,6 +64,19 @@ void ClientSession::save_record() {
     --pending_save_count_;
     handler_.dispatch_requests();
   }));
+}
+
+void ClientSession::publish_record() {
+  if (record.state() == ClientRecord::ENDED) {
+    context_.client_store.end_client(record, has_written_ && !record.has_lost_connection());
+  } else if (record.client_number() != 0) {
+    std::ignore = context_.client_store.publish_client(record, connection_count > 0);
+  }
+}
+
+void ClientSession::handle_submitted_write() {
+  has_written_ = true;
+  record.clear_has_lost_connection();
 }
 
 void ClientSession::add_open_callback(Callback callback) {
@@ -114,14 +132,14 @@ void ClientSession::advance() {
 
 std::optional<OwnershipRequest::Operation> ClientSession::choose_operation() const {
   if (needs_import(record)) {
-    return OwnershipRequest::IMPORT;
+    return retry_timer_.is_running() ? std::nullopt : std::optional(OwnershipRequest::IMPORT);
   }
   if (!is_attached()) {
     return may_own_ && write_window.is_empty() ? std::optional(OwnershipRequest::RELEASE)
                                                : std::nullopt;
   }
   if (record.client_number() == 0) {
-    return OwnershipRequest::OPEN;
+    return retry_timer_.is_running() ? std::nullopt : std::optional(OwnershipRequest::OPEN);
   }
   // An unanswered write that another client has overwritten would take effect a second time.
   if (is_awaiting_handover() && write_window.is_empty()) {
@@ -204,26 +222,6 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
   }
 }
 
-// A process may hold what it has read through other gateways. That is current if it wrote last.
-std::uint64_t ClientSession::get_first_access_index(
-    const OwnershipReply& reply, const std::vector<ClientStore::Access>& other_accesses) const {
-  const proto::Writer& writer = reply.last_writer();
-  const bool has_written_here = NodeId{writer.gateway()} == strip_shard(context_.node) &&
-                                writer.process_id() == record.identity().process_id();
-  std::uint64_t index = reply.commit_index();
-  for (const ClientStore::Access& access : other_accesses) {
-    if (reply.has_last_writer() && writer.client_number() == access.client_number) {
-      return reply.commit_index();
-    }
-    // Only a known access shows that the writer's process id was already that of this process.
-    if (!has_written_here || access.first_access_index == 0) {
-      const bool is_outdated = reply.min_client_number() > access.client_number;
-      index = is_outdated ? 0 : std::min(index, access.first_access_index);
-    }
-  }
-  return index;
-}
-
 void ClientSession::finish_operation(const OwnershipReply& reply) {
   switch (reply.operation()) {
     case OwnershipRequest::RELEASE:
@@ -245,13 +243,6 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
         save_record();
       }
       return;
-    case OwnershipRequest::ACCESS:
-      if (const auto accesses = context_.client_store.find_other_accesses(record)) {
-        record.set_first_access_index(get_first_access_index(reply, *accesses));
-        break;
-      }
-      start_retry_timer(kMaxRetryDelay);  // The gateway lacks file descriptors or memory.
-      return;
     case OwnershipRequest::QUERY:
       refuse_outdated_handovers(reply.table_version());
       if (!is_awaiting_handover()) {
@@ -259,25 +250,50 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
       }
       record.set_handover_index(reply.commit_index());
       record.clear_is_outdated();
-      break;
+      record.set_commit_epoch(reply.epoch());
+      record.set_commit_index(reply.commit_index());
+      save_record();
+      retry_timer_.cancel();
+      add_open_callback([handovers = std::exchange(handovers_, {}),
+                         description = record.identity().description()]() mutable {
+        for (PendingHandover& handover : handovers) {
+          handover.callback(description);
+        }
+      });
+      return;
     default:
-      record.set_client_number(reply.client_number());
-      if (record.open_epoch() == 0) {
-        record.set_open_epoch(reply.epoch());
+      if (const Status status = finish_registration(reply); !status) {
+        if (!std::exchange(has_logged_wait_, true)) {
+          spdlog::error("the requests of new clients wait: {}", status.error().message);
+        }
+        start_retry_timer(kMaxRetryDelay);
       }
   }
-  record.set_commit_epoch(reply.epoch());
-  record.set_commit_index(reply.commit_index());
+}
+
+Status ClientSession::finish_registration(const OwnershipReply& reply) {
+  ClientStore& store = context_.client_store;
+  CATENA_ASSIGN_OR_RETURN(const auto related_clients, store.find_related_clients(record));
+  ClientRecord next = record;
+  if (reply.operation() == OwnershipRequest::ACCESS) {
+    next.set_first_access_index(get_first_access_index(record, related_clients, reply));
+  } else {
+    next.set_client_number(reply.client_number());
+    next.set_open_epoch(record.open_epoch() == 0 ? reply.epoch() : record.open_epoch());
+  }
+  next.set_commit_epoch(reply.epoch());
+  next.set_commit_index(reply.commit_index());
+  if (next.state() != ClientRecord::ENDED) {
+    CATENA_RETURN_IF_ERROR(store.publish_client(next, connection_count > 0));
+  }
+  record = std::move(next);
   save_record();
-  if (reply.operation() == OwnershipRequest::QUERY) {
-    retry_timer_.cancel();
-    add_open_callback([handovers = std::exchange(handovers_, {}),
-                       description = record.identity().description()]() mutable {
-      for (PendingHandover& handover : handovers) {
-        handover.callback(description);
-      }
-    });
+  if (std::ranges::any_of(related_clients, [this](const ClientRecord& related) {
+        return has_lost_state(related, volume_);
+      })) {
+    handler_.fail_rolled_back_client(*this);
   }
+  return {};
 }
 
 // The export itself precedes this client if the gateway has lost its record.
@@ -425,6 +441,7 @@ void ClientSession::mark_rolled_back() {
     record.set_is_rolled_back(true);
     record.set_open_epoch(std::max(record.open_epoch(), volume_.epoch()));
     save_record();
+    publish_record();
   }
   write_window.suspend();
   refuse_writes(IoStatus::kRolledBack);

@@ -5,15 +5,13 @@
 
 #include "base/lifetime.h"
 #include "gateway/client_identity.h"
+#include "gateway/client_past.h"
 #include "gateway/control_window.h"
 #include "gateway/write_window.h"
 
 namespace catena {
 
 struct CloneWrite;
-
-// A committed state of a volume's log.
-using CommitPosition = std::pair<Epoch, LogIndex>;
 
 // One client's dealings with the chain of one volume: its open record, its first access, and the
 // acquisition and release of the volume. All connections of the client share it, and it outlasts
@@ -49,6 +47,10 @@ class ClientSession {
   // undecided. Completes no request of a connection.
   void advance();
   void save_record();
+  // Tells the host's other gateways of a change of the record or of the connections. A failure
+  // leaves them the last record, which has the client's number and first access.
+  void publish_record();
+  void handle_submitted_write();
   // Runs `callback` in a later call of advance, once is_open or the volume is deleted.
   void add_open_callback(Callback callback);
   void request_handover(std::optional<std::uint64_t> owner_version, HandoverCallback callback);
@@ -119,10 +121,9 @@ class ClientSession {
   }
   [[nodiscard]] std::optional<proto::OwnershipRequest::Operation> choose_operation() const;
   void send_operation(proto::OwnershipRequest::Operation operation);
-  [[nodiscard]] std::uint64_t get_first_access_index(
-      const proto::OwnershipReply& reply,
-      const std::vector<ClientStore::Access>& other_accesses) const;
   void finish_operation(const proto::OwnershipReply& reply);
+  // For OPEN, IMPORT and ACCESS. Changes nothing if the host lacks the resources.
+  Status finish_registration(const proto::OwnershipReply& reply);
   // Gives an NVMe export a handover, and returns true, if only its predecessors prevent its write.
   bool succeed_export(const proto::OwnershipReply& reply);
   [[nodiscard]] bool is_preceding_export(const proto::Writer& writer) const;
@@ -146,6 +147,7 @@ class ClientSession {
   std::vector<Callback> open_callbacks_;
   TimePoint open_wait_time_;
   bool may_own_ = false;
+  bool has_written_ = false;            // Or has tried to.
   std::uint64_t table_version_ = 0;     // Of the last reply.
   std::uint32_t owner_silence_ms_ = 0;  // Of the last OwnershipReply.
   Timer retry_timer_;                   // Runs after HELD.
@@ -158,6 +160,7 @@ class ClientSession {
   };
   std::optional<SuspendedHold> suspended_hold_;
   bool has_awaited_host_ = false;
+  bool has_logged_wait_ = false;
   std::string refusal_cause_;
   std::vector<PendingHandover> handovers_;
   Lifetime lifetime_;

@@ -28,11 +28,6 @@ class ClientStore {
  public:
   using Credentials = proto::GatewayUpdate::Credentials;
   using ForksCallback = std::move_only_function<void(std::vector<proto::ClientIdentity>)>;
-  // See ClientRecord.
-  struct Access {
-    std::uint64_t client_number = 0;
-    std::uint64_t first_access_index = 0;
-  };
 
   virtual ~ClientStore() = default;
 
@@ -49,9 +44,14 @@ class ClientStore {
   // Returns whether a saved record of any shard may be that of this client. Shards are chosen by
   // name, so the clients of a renamed volume can be on two.
   virtual bool may_have_client(VolumeId volume, std::uint64_t client_number) = 0;
-  // Returns the first accesses of the record's process to its volume through the host's other
-  // gateways, for the clients that have not ended there.
-  virtual Result<std::vector<Access>> find_other_accesses(const proto::ClientRecord& record) = 0;
+  // Shows a client that has not ended to the host's other gateways, at once.
+  virtual Status publish_client(const proto::ClientRecord& record, bool is_connected) = 0;
+  // The client stays visible while its process has one on another gateway. If it `has_written`
+  // since its last lost connection, those that have no connection no longer count.
+  virtual void end_client(const proto::ClientRecord& record, bool has_written) = 0;
+  // Returns the other visible clients of the record's volume whose past its process may share.
+  virtual Result<std::vector<proto::ClientRecord>> find_related_clients(
+      const proto::ClientRecord& record) = 0;
   // Returns the volumes that earlier gateway processes have saved and not released.
   virtual std::vector<VolumeId> load_used_volumes() = 0;
   // Returns the saved chain, if any.

@@ -28,14 +28,6 @@ bool is_export(const ClientSession& session) {
   return is_export_process(session.record.identity().process_id());
 }
 
-// A fork is recognized by its layout_id, or else only by its command. A client that was a fork
-// itself is then not followed further, or its record would pass among unrelated daemons for ever.
-bool may_have_fork(const ClientSession& session) {
-  const ClientIdentity& identity = session.record.identity();
-  return session.is_interrupted || !identity.layout_id().empty() ||
-         (!identity.is_orphan() && identity.process() == identity.program());
-}
-
 // A daemon that was forked after the connect has inherited the connection, and must not return as a
 // new client.
 void pass_to_fork(ClientSession& session, const ClientIdentity& fork) {
@@ -152,6 +144,7 @@ void ClientTable::restore_session(const ClientRecord& record) {
   }
   session.is_interrupted = session.was_disconnected =
       session.record.state() == ClientRecord::ATTACHED;
+  session.publish_record();
   watch_process(session);
 }
 
@@ -193,6 +186,7 @@ ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
     session = &add_session(identity, session);
   }
   ++session->connection_count;
+  session->publish_record();
   return *session;
 }
 
@@ -201,7 +195,7 @@ ClientSession* ClientTable::find_parent_session(const ClientIdentity& identity) 
     const ClientIdentity& client = session.record.identity();
     return session.record.state() != ClientRecord::ENDED &&
            (std::ranges::count(client.presumed_forks(), identity.program()) != 0 ||
-            (may_have_fork(session) && may_be_fork_of(identity, client) &&
+            (may_have_fork(client, session.is_interrupted) && may_be_fork_of(identity, client) &&
              !context_.processes.is_running(client)));
   });
   return parent == sessions_.end() ? nullptr : &*parent;
@@ -296,6 +290,8 @@ void ClientTable::remove_connection(ClientSession& session, DisconnectReason rea
     session.was_disconnected = false;
     const bool may_return = reason != DisconnectReason::kRequested || record.has_lost_connection();
     detach_session(session, may_return ? ClientRecord::RELEASED : ClientRecord::ENDED);
+  } else {
+    session.publish_record();
   }
   watch_process(session);
 }
@@ -303,6 +299,7 @@ void ClientTable::remove_connection(ClientSession& session, DisconnectReason rea
 // Nothing waits for the record: a restarted gateway finds out by itself that the client has left.
 void ClientTable::detach_session(ClientSession& session, ClientRecord::State state) {
   session.record.set_state(state);
+  session.publish_record();
   context_.client_store.save_record(session.record, [] {});
 }
 
@@ -352,7 +349,7 @@ void ClientTable::handle_exit(ClientSession& session) {
     watch_process(session);
     return;
   }
-  if (!may_have_fork(session)) {
+  if (!may_have_fork(session.record.identity(), session.is_interrupted)) {
     handle_forks(session, {});
     return;
   }

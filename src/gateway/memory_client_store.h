@@ -34,8 +34,13 @@ class MemoryClientStore final : public ClientStore {
       return record.volume().id() == volume && may_have_number(record, client_number);
     });
   }
-  Result<std::vector<Access>> find_other_accesses(const proto::ClientRecord& /*record*/) override {
-    return other_accesses;
+  Status publish_client(const proto::ClientRecord& /*record*/, bool /*is_connected*/) override {
+    return {};
+  }
+  void end_client(const proto::ClientRecord& /*record*/, bool /*has_written*/) override {}
+  Result<std::vector<proto::ClientRecord>> find_related_clients(
+      const proto::ClientRecord& /*record*/) override {
+    return {};
   }
   std::vector<VolumeId> load_used_volumes() override {
     return {used_volumes.begin(), used_volumes.end()};
@@ -64,7 +69,6 @@ class MemoryClientStore final : public ClientStore {
   Duration latency{};
   double start_time = 0;
   std::map<std::pair<std::uint64_t, std::uint32_t>, proto::ClientRecord> records;
-  Result<std::vector<Access>> other_accesses;
   std::map<VolumeId, proto::Volume> volumes;
   std::set<VolumeId> used_volumes;
   Credentials credentials;

@@ -24,14 +24,6 @@ constexpr Duration kRecordQueryDelay = 500ms;
 constexpr Duration kFlagQueryInterval = 1s;  // While writes are refused as read-only.
 constexpr std::uint64_t kPromptTransfersPerSecond = 10;
 
-// The bounds of a merged rollback say nothing about a position after its first part.
-bool is_discarded(const CommitPosition& position, const proto::Rollback& rollback) {
-  const auto& ends = rollback.merged_ends();
-  const proto::Rollback& bounds =
-      !ends.empty() && position.first >= ends.begin()->epoch() ? *ends.rbegin() : rollback;
-  return position.first < bounds.epoch() && position.second > bounds.last_index();
-}
-
 }  // namespace
 
 template <typename Function>
@@ -448,7 +440,7 @@ void VolumeClient::submit_request(GuestRequest request) {
   ClientSession& session = request.attachment->get_session();
   if (request.is_write() && !request.is_acquisition && status == IoStatus::kOk) {
     request.is_first_write = request.attachment->count_write();
-    session.record.clear_has_lost_connection();
+    session.handle_submitted_write();
   }
   GuestRequestList& reads = session.can_read(request) ? waiting_reads_ : session.waiting_reads;
   GuestRequestList& waiting = request.is_write() ? session.waiting_writes : reads;

@@ -5,13 +5,48 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <optional>
+
 #include "base/assign_or_return.h"
 #include "base/file.h"
 #include "gateway/client_identity.h"
+#include "gateway_process/peer_process.h"
+#include "settings/runtime_directory.h"
 #include "wire/nvme_export.h"
 
 namespace catena {
 namespace {
+
+using proto::ClientRecord;
+
+// The client has a connection, while the gateway process in Entry::detail runs.
+constexpr std::string_view kOpen = "open";
+// It has none, and may return. Entry::detail may have a time by which its process had exited.
+constexpr std::string_view kLost = "lost";
+// It has ended, and its process is still a client of another gateway.
+constexpr std::string_view kEnded = "ended";
+// It was lost, and its process has written and disconnected through another gateway.
+constexpr std::string_view kSuperseded = "superseded";
+
+// A search starts again if another gateway has renamed a file meanwhile.
+constexpr int kMaxSearchCount = 8;
+
+// The file GATEWAY/VOLUME/STATE,DETAIL,RECORD.
+struct Entry {
+  std::filesystem::path path;
+  std::string state;
+  std::string detail;
+  std::uint32_t record_id = 0;
+  ClientRecord record;
+
+  [[nodiscard]] bool is_live() const { return state == kOpen || state == kLost; }
+  [[nodiscard]] bool is_lost() const {
+    return state == kLost || (state == kOpen && !is_process_running(detail));
+  }
+  [[nodiscard]] bool is_in(const std::filesystem::path& directory) const {
+    return path.parent_path() == directory;
+  }
+};
 
 // An NVMe export belongs to one gateway.
 bool is_local_process(const proto::ClientIdentity& identity) {
@@ -19,8 +54,25 @@ bool is_local_process(const proto::ClientIdentity& identity) {
 }
 
 std::filesystem::path get_volume_directory(const std::filesystem::path& runtime_directory,
-                                           const proto::ClientRecord& record) {
+                                           const ClientRecord& record) {
   return runtime_directory / std::to_string(record.volume().id());
+}
+
+std::filesystem::path get_entry_path(const std::filesystem::path& directory, std::string_view state,
+                                     std::string_view detail, std::uint32_t record_id) {
+  return directory / fmt::format("{},{},{}", state, detail, record_id);
+}
+
+// Fails if another gateway has renamed the file first.
+bool try_rename(const Entry& entry, std::string_view state, std::string_view detail = {}) {
+  return ::rename(
+             entry.path.c_str(),
+             get_entry_path(entry.path.parent_path(), state, detail, entry.record_id).c_str()) == 0;
+}
+
+void erase_file(const std::filesystem::path& path) {
+  ::unlink(path.c_str());
+  ::rmdir(path.parent_path().c_str());
 }
 
 // A missing directory is empty.
@@ -37,70 +89,233 @@ Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem:
   return paths;
 }
 
-}  // namespace
-
-Status AccessIndex::add_record(const proto::ClientRecord& record) const {
-  const proto::ClientIdentity& identity = record.identity();
-  if (record.state() == proto::ClientRecord::ENDED || !record.has_first_access_index() ||
-      !is_local_process(identity)) {
-    return {};
+std::optional<Entry> parse_name(const std::filesystem::path& path) {
+  const std::vector<std::string> fields = absl::StrSplit(path.filename().string(), ',');
+  std::uint32_t record_id = 0;
+  if (fields.size() != 3 || !absl::SimpleAtoi(fields[2], &record_id)) {
+    return std::nullopt;
   }
-  const std::filesystem::path directory = get_volume_directory(directory_, record);
-  const std::filesystem::path path =
-      directory / fmt::format("{},{},{},{},{}", record.id(), record.client_number(),
-                              record.first_access_index(), identity.program(),
-                              identity.layout_id());
-  if ((::mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
-      (::mknod(path.c_str(), S_IFREG | kSecretFileMode, 0) != 0 && errno != EEXIST)) {
-    return make_file_error("create", path);
+  return Entry{.path = path, .state = fields[0], .detail = fields[1], .record_id = record_id};
+}
+
+Status load_record(Entry& entry) {
+  CATENA_ASSIGN_OR_RETURN(const std::string content, read_file(entry.path));
+  if (!entry.record.ParseFromString(content)) {
+    entry.record.Clear();
   }
   return {};
 }
 
-void AccessIndex::erase_record(const proto::ClientRecord& record) const {
-  erase_entries(record);
-  ::rmdir(get_volume_directory(directory_, record).c_str());
-}
-
-// An entry that remains can only refuse a write of its own process.
-void AccessIndex::erase_entries(const proto::ClientRecord& record) const {
-  const std::string prefix = fmt::format("{},", record.id());
-  for (const std::filesystem::path& path : list_directory(get_volume_directory(directory_, record))
-                                               .value_or(std::vector<std::filesystem::path>())) {
-    if (path.filename().string().starts_with(prefix)) {
-      ::unlink(path.c_str());
+// Leaves their records empty.
+Result<std::vector<Entry>> list_entries(const std::filesystem::path& directory) {
+  CATENA_ASSIGN_OR_RETURN(const auto paths, list_directory(directory));
+  std::vector<Entry> entries;
+  for (const std::filesystem::path& path : paths) {
+    if (auto entry = parse_name(path)) {
+      entries.push_back(*std::move(entry));
     }
   }
+  return entries;
 }
 
-Result<std::vector<ClientStore::Access>> AccessIndex::find_other_accesses(
-    const proto::ClientRecord& record) const {
-  std::vector<ClientStore::Access> accesses;
-  if (!is_local_process(record.identity())) {
-    return accesses;
-  }
-  CATENA_ASSIGN_OR_RETURN(auto gateways, list_directory(directory_.parent_path()));
-  std::erase(gateways, directory_);
+// Returns the entries of all gateways for the record's volume, without the superseded ones. Returns
+// none if all are live clients of this gateway, whose ClientTable relates those.
+Result<std::vector<Entry>> try_load_entries(const std::filesystem::path& runtime_directory,
+                                            const ClientRecord& record) {
+  CATENA_ASSIGN_OR_RETURN(const auto gateways, list_directory(runtime_directory.parent_path()));
+  std::vector<Entry> entries;
+  bool needs_records = false;
   for (const std::filesystem::path& gateway : gateways) {
-    CATENA_ASSIGN_OR_RETURN(const auto paths,
-                            list_directory(get_volume_directory(gateway, record)));
-    for (const std::filesystem::path& path : paths) {
-      const std::vector<std::string> fields = absl::StrSplit(path.filename().string(), ',');
-      ClientStore::Access access;
-      if (fields.size() != 5 || !absl::SimpleAtoi(fields[1], &access.client_number) ||
-          !absl::SimpleAtoi(fields[2], &access.first_access_index)) {
-        continue;
-      }
-      proto::ClientIdentity identity;
-      identity.set_program(fields[3]);
-      identity.set_process(fields[3]);
-      identity.set_layout_id(fields[4]);
-      if (is_same_client(identity, record.identity())) {
-        accesses.push_back(access);
+    CATENA_ASSIGN_OR_RETURN(auto listed, list_entries(get_volume_directory(gateway, record)));
+    for (Entry& entry : listed) {
+      if (entry.state != kSuperseded) {
+        needs_records |= gateway != runtime_directory || !entry.is_live();
+        entries.push_back(std::move(entry));
       }
     }
   }
-  return accesses;
+  entries.resize(needs_records ? entries.size() : 0);
+  for (Entry& entry : entries) {
+    CATENA_RETURN_IF_ERROR(load_record(entry));
+  }
+  return entries;
+}
+
+Result<std::vector<Entry>> load_entries(const std::filesystem::path& runtime_directory,
+                                        const ClientRecord& record) {
+  for (int count = 1;; ++count) {
+    auto entries = try_load_entries(runtime_directory, record);
+    if (entries || entries.error().code != ErrorCode::kNotFound || count == kMaxSearchCount) {
+      return entries;
+    }
+  }
+}
+
+bool has_running_process(const proto::ClientIdentity& identity) {
+  return is_process_running(identity.process()) || is_process_running(identity.program()) ||
+         std::ranges::any_of(identity.sibling_processes(), is_process_running);
+}
+
+// See ClientTable::find_parent_session. A daemon that has started after the exit is no fork.
+bool may_be_parent(const Entry& entry, const proto::ClientIdentity& fork) {
+  const proto::ClientIdentity& parent = entry.record.identity();
+  double exit_time = 0;
+  return std::ranges::count(parent.presumed_forks(), fork.program()) != 0 ||
+         (may_be_fork_of(fork, parent) &&
+          may_have_fork(parent,
+                        entry.record.state() == ClientRecord::ATTACHED && entry.is_lost()) &&
+          !(entry.state == kLost && absl::SimpleAtod(entry.detail, &exit_time) &&
+            fork.start_time() > exit_time) &&
+          !has_running_process(parent));
+}
+
+bool is_related(const Entry& left, const Entry& right) {
+  return is_same_client(left.record.identity(), right.record.identity()) ||
+         (left.record.gateway() != right.record.gateway() &&
+          (may_be_parent(left, right.record.identity()) ||
+           may_be_parent(right, left.record.identity())));
+}
+
+// Erases the ended clients of the processes that have no other.
+void erase_ended_entries(const std::vector<Entry>& entries) {
+  for (const Entry& ended : entries) {
+    if (ended.state == kEnded && std::ranges::none_of(entries, [&](const Entry& other) {
+          return other.is_live() && is_related(ended, other);
+        })) {
+      erase_file(ended.path);
+    }
+  }
+}
+
+// Leaves out what a reconnect may change, because that must succeed without free space.
+std::string encode_record(ClientRecord record) {
+  record.clear_volume();
+  record.clear_has_lost_connection();
+  record.mutable_identity()->clear_description();
+  record.mutable_identity()->clear_credential();
+  return record.SerializeAsString();
+}
+
+}  // namespace
+
+AccessIndex::AccessIndex(std::filesystem::path runtime_directory)
+    : directory_(std::move(runtime_directory)), gateway_process_(get_own_process()) {}
+
+Status AccessIndex::publish_client(const ClientRecord& record, bool is_connected) const {
+  if (!is_local_process(record.identity())) {
+    return {};
+  }
+  const std::filesystem::path directory = get_volume_directory(directory_, record);
+  CATENA_ASSIGN_OR_RETURN(auto earlier_entries, list_entries(directory));
+  std::erase_if(earlier_entries,
+                [&](const Entry& entry) { return entry.record_id != record.id(); });
+  if (earlier_entries.empty()) {
+    // The new entry must not keep those that an interrupted end_client has left.
+    CATENA_ASSIGN_OR_RETURN(const auto entries, load_entries(directory_, record));
+    erase_ended_entries(entries);
+  } else if (!is_connected && std::ranges::all_of(earlier_entries, [](const Entry& entry) {
+               return entry.state == kSuperseded;
+             })) {
+    return {};
+  }
+  const std::string_view state = is_connected ? kOpen : kLost;
+  const std::string detail = is_connected ? gateway_process_ : "";
+  for (const Entry& entry : earlier_entries) {
+    try_rename(entry, state, detail);
+  }
+  const std::filesystem::path path = get_entry_path(directory, state, detail, record.id());
+  const std::string content = encode_record(record);
+  if (earlier_entries.empty()) {
+    CATENA_RETURN_IF_ERROR(create_runtime_directory(directory_));
+    if (::mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+      return make_file_error("create directory", directory);
+    }
+  } else if (read_file(path).value_or("") == content) {
+    return {};
+  }
+  return write_file(path, content, kSecretFileMode);
+}
+
+// An entry that a failure leaves can only refuse the requests of its own process.
+void AccessIndex::end_client(const ClientRecord& record, bool has_written) const {
+  if (!is_local_process(record.identity())) {
+    return;
+  }
+  const std::filesystem::path directory = get_volume_directory(directory_, record);
+  // Of two clients that end at once, one finds that the other has ended.
+  bool was_live = false;
+  for (const Entry& entry : list_entries(directory).value_or(std::vector<Entry>())) {
+    if (entry.record_id == record.id() && entry.state != kEnded) {
+      if (entry.is_live() && try_rename(entry, kEnded)) {
+        was_live = true;
+      } else {
+        erase_file(get_entry_path(directory, kSuperseded, "", record.id()));
+      }
+    }
+  }
+  if (!was_live) {
+    return;
+  }
+  std::vector<Entry> entries = load_entries(directory_, record).value_or(std::vector<Entry>());
+  for (Entry& entry : entries) {
+    if (!is_same_client(entry.record.identity(), record.identity())) {
+      continue;
+    }
+    if (!entry.is_in(directory)) {
+      // A presumed fork may be the real one, which has not written.
+      if (has_written && entry.record.identity().presumed_forks().empty() && entry.is_lost() &&
+          try_rename(entry, kSuperseded)) {
+        entry.state = kSuperseded;
+      }
+    } else if (entry.state == kEnded && entry.record_id != record.id()) {
+      // One entry stands for both, because the first access has taken over the earlier one's past.
+      erase_file(record.has_first_access_index()
+                     ? entry.path
+                     : get_entry_path(directory, kEnded, "", record.id()));
+    }
+  }
+  erase_ended_entries(entries);
+}
+
+Result<std::vector<ClientRecord>> AccessIndex::find_related_clients(
+    const ClientRecord& record) const {
+  std::vector<ClientRecord> records;
+  if (!is_local_process(record.identity())) {
+    return records;
+  }
+  const std::filesystem::path directory = get_volume_directory(directory_, record);
+  const Entry own{.state = std::string(kOpen), .detail = gateway_process_, .record = record};
+  CATENA_ASSIGN_OR_RETURN(const auto entries, load_entries(directory_, record));
+  for (const Entry& entry : entries) {
+    if ((entry.is_in(directory) && entry.is_live()) || !is_related(entry, own)) {
+      continue;
+    }
+    records.push_back(entry.record);
+    // A gateway that is down does not look for the forks, so each later daemon would pass for one.
+    if (entry.is_lost() && (entry.state == kOpen || entry.detail.empty()) &&
+        !has_running_process(entry.record.identity())) {
+      try_rename(entry, kLost, std::to_string(get_boot_time()));
+    }
+  }
+  return records;
+}
+
+void AccessIndex::erase_unrecorded_entries(
+    absl::FunctionRef<bool(VolumeId, std::uint32_t)> has_record) const {
+  const std::vector<std::filesystem::path> no_paths;
+  for (const std::filesystem::path& directory : list_directory(directory_).value_or(no_paths)) {
+    VolumeId volume = 0;
+    if (!absl::SimpleAtoi(directory.filename().string(), &volume)) {
+      continue;
+    }
+    for (const std::filesystem::path& path : list_directory(directory).value_or(no_paths)) {
+      if (std::optional<Entry> entry = parse_name(path);
+          !entry || (entry->state != kEnded && !has_record(volume, entry->record_id) &&
+                     load_record(*entry) && !entry->record.has_first_access_index())) {
+        erase_file(path);
+      }
+    }
+  }
 }
 
 }  // namespace catena

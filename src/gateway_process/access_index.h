@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 #include <vector>
 
@@ -7,25 +9,27 @@
 
 namespace catena {
 
-// Tells the other gateways of the host which processes have read or written a volume. Each entry is
-// an empty file in the runtime directory, VOLUME/RECORD,NUMBER,INDEX,PROGRAM,LAYOUT, so a search
-// does not depend on the number of volumes. The functions do not wait for a disk.
+// Lets the gateways of a host treat a process as one client. Each has a file in its runtime
+// directory for each local client, so a search does not depend on the number of volumes, and works
+// while a gateway is down. See docs/disk-format.md. A change of state is a rename, which needs no
+// space, and no gateway holds a lock. Thread-safe, and does not wait for a disk.
 class AccessIndex {
  public:
-  explicit AccessIndex(std::filesystem::path runtime_directory)
-      : directory_(std::move(runtime_directory)) {}
+  explicit AccessIndex(std::filesystem::path runtime_directory);
 
-  // Has no effect on a record that has ended or has no first access. One thread calls these two.
-  Status add_record(const proto::ClientRecord& record) const;
-  void erase_record(const proto::ClientRecord& record) const;
-  // Like erase_record, but keeps the volume's directory, and is therefore thread-safe.
-  void erase_entries(const proto::ClientRecord& record) const;
-  // See ClientStore::find_other_accesses. Thread-safe.
-  [[nodiscard]] Result<std::vector<ClientStore::Access>> find_other_accesses(
+  // See ClientStore for these three.
+  Status publish_client(const proto::ClientRecord& record, bool is_connected) const;
+  void end_client(const proto::ClientRecord& record, bool has_written) const;
+  [[nodiscard]] Result<std::vector<proto::ClientRecord>> find_related_clients(
       const proto::ClientRecord& record) const;
+
+  // Erases what a crash has left: this gateway's files that are no entries, and its entries of
+  // handshakes that did not end. Call it before the other functions.
+  void erase_unrecorded_entries(absl::FunctionRef<bool(VolumeId, std::uint32_t)> has_record) const;
 
  private:
   std::filesystem::path directory_;
+  std::string gateway_process_;
 };
 
 }  // namespace catena

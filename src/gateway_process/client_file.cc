@@ -6,6 +6,7 @@
 
 #include <fstream>
 #include <ranges>
+#include <set>
 
 #include "base/assign_or_return.h"
 #include "base/block.h"
@@ -122,10 +123,6 @@ class ClientFile::Store final : public ClientStore {
   }
 
   void save_record(const proto::ClientRecord& record, Callback callback) override {
-    // The process may connect to another gateway as soon as its disconnect is complete.
-    if (record.state() == proto::ClientRecord::ENDED) {
-      file_.access_index_.erase_entries(record);
-    }
     proto::ClientRecords entry;
     *entry.add_records() = record;
     file_.add_entry(std::move(entry), [&loop = loop_, callback = std::move(callback)]() mutable {
@@ -149,8 +146,17 @@ class ClientFile::Store final : public ClientStore {
         [&](const auto& entry) { return may_have_number(entry.second, client_number); });
   }
 
-  Result<std::vector<Access>> find_other_accesses(const proto::ClientRecord& record) override {
-    return file_.access_index_.find_other_accesses(record);
+  Status publish_client(const proto::ClientRecord& record, bool is_connected) override {
+    return file_.access_index_.publish_client(record, is_connected);
+  }
+
+  void end_client(const proto::ClientRecord& record, bool has_written) override {
+    file_.access_index_.end_client(record, has_written);
+  }
+
+  Result<std::vector<proto::ClientRecord>> find_related_clients(
+      const proto::ClientRecord& record) override {
+    return file_.access_index_.find_related_clients(record);
   }
 
   std::vector<VolumeId> load_used_volumes() override {
@@ -248,11 +254,15 @@ Result<std::unique_ptr<ClientFile>> ClientFile::open(
     const std::filesystem::path& data_directory, const std::filesystem::path& runtime_directory) {
   const std::filesystem::path path = get_client_file_path(data_directory);
   const std::filesystem::path copy_path = get_client_file_path(runtime_directory);
-  CATENA_RETURN_IF_ERROR(create_runtime_directory(runtime_directory));
-  CATENA_ASSIGN_OR_RETURN(ClientLog log, load_log(path, copy_path));
-  for (const proto::ClientRecord& record : std::views::values(log.records)) {
-    CATENA_RETURN_IF_ERROR(AccessIndex(runtime_directory).add_record(record));
+  // Without a free inode it serves the clients that the file lists, as without a free page.
+  if (const Status status = create_runtime_directory(runtime_directory);
+      !status && status.error().code != ErrorCode::kNoSpace) {
+    return std::unexpected(status.error());
   }
+  CATENA_ASSIGN_OR_RETURN(ClientLog log, load_log(path, copy_path));
+  AccessIndex(runtime_directory).erase_unrecorded_entries([&](VolumeId volume, std::uint32_t id) {
+    return log.records.contains({volume, id});
+  });
   CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
   CATENA_ASSIGN_OR_RETURN(auto fork_loop, UringLoop::create());
   return std::make_unique<ClientFile>(path, copy_path, std::move(log), std::move(loop),
@@ -295,16 +305,6 @@ void ClientFile::append_entry(proto::ClientRecords entry, Callback callback) {
     const std::scoped_lock lock(log_mutex_);
     log_.apply_entry(entry);
   }
-  for (const proto::ClientRecord& record : entry.records()) {
-    unindexed_keys_.emplace(record.volume().id(), record.id());
-    if (record.state() == proto::ClientRecord::ENDED) {
-      access_index_.erase_record(record);
-    }
-  }
-  for (const proto::ClientRecord& record : entry.erased_records()) {
-    unindexed_keys_.erase({record.volume().id(), record.id()});
-    access_index_.erase_record(record);
-  }
   if (!has_failed_) {  // Otherwise the file is replaced.
     unwritten_entries_ += ClientLog::encode_entry(entry);
   }
@@ -318,11 +318,9 @@ void ClientFile::write_entries() {
     return;
   }
   const bool is_compaction_due = size_ > std::max(2 * compacted_size_, kMinCompactionSize);
-  Status status = !file_.is_valid() || !copy_.is_valid() || is_compaction_due ? replace_file()
-                                                                              : append_entries();
-  if (status) {
-    status = update_access_index();
-  }
+  const Status status = !file_.is_valid() || !copy_.is_valid() || is_compaction_due
+                            ? replace_file()
+                            : append_entries();
   if (!status) {
     if (!std::exchange(has_failed_, true)) {
       spdlog::error("the requests of new clients wait: {}", status.error().message);
@@ -343,14 +341,6 @@ Status ClientFile::append_entries() {
   CATENA_RETURN_IF_ERROR(append_bytes(file_, path_, unwritten_entries_));
   CATENA_RETURN_IF_ERROR(append_bytes(copy_, copy_path_, unwritten_entries_));
   size_ += unwritten_entries_.size();
-  return {};
-}
-
-Status ClientFile::update_access_index() {
-  for (const ClientLog::Key& key : unindexed_keys_) {
-    CATENA_RETURN_IF_ERROR(access_index_.add_record(log_.records.at(key)));
-  }
-  unindexed_keys_.clear();
   return {};
 }
 

@@ -6,7 +6,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <vector>
 
 #include "gateway/client_store.h"
@@ -50,7 +49,6 @@ class ClientFile {
   void write_entries();
   Status append_entries();
   Status replace_file();
-  Status update_access_index();
 
   std::filesystem::path path_;
   std::filesystem::path copy_path_;
@@ -60,8 +58,6 @@ class ClientFile {
   std::atomic<double> start_time_ = log_.coverage.start_time();
   std::map<VolumeId, int> user_counts_;  // Of the shards that use each saved volume.
   std::string unwritten_entries_;
-  std::set<ClientLog::Key>
-      unindexed_keys_;   // Of the records that have changed since the last write.
   FileDescriptor file_;  // Open only while the file is known to end with a complete entry.
   FileDescriptor copy_;
   std::size_t size_ = 0;

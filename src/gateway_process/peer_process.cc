@@ -169,6 +169,10 @@ double get_boot_time() {
   return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
+std::string get_own_process() {
+  return format_process(read_process_status(::getpid()).value_or(ProcessStatus()));
+}
+
 bool is_process_running(const std::string& process) {
   const Result<ProcessStatus> status =
       read_process_status(static_cast<pid_t>(std::strtol(process.c_str(), nullptr, 10)));

@@ -19,6 +19,8 @@ const std::string& get_boot_id();
 // Returns the seconds since the boot, on the clock of ClientIdentity::start_time.
 double get_boot_time();
 
+// Returns the calling process in the form of ClientIdentity::process.
+std::string get_own_process();
 // Takes ClientIdentity::program or ClientIdentity::process.
 bool is_process_running(const std::string& process);
 

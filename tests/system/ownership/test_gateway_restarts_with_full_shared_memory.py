@@ -1,13 +1,16 @@
 """A full /dev/shm delays new clients, but a gateway still restarts for its running machines."""
 import contextlib
+import itertools
 import select
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from cluster import wait_until
 from harness import CATENA_0_3_0_BINARY, CATENA_BINARY
-from ownership_support import create_volume, start_writer
+from ownership_support import create_volume, get_runtime_directory, start_reader, start_writer
 from raw_nbd import DISCONNECT, OPTION_EXPORT_NAME, RawClient
 
 FAILURE_MESSAGE = "the requests of new clients wait"
@@ -17,7 +20,7 @@ FAILURE_MESSAGE = "the requests of new clients wait"
 def temporary_root(tmp_path_factory):
     """Mounts a small /dev/shm in the test's mount namespace, and another tmpfs for the cluster."""
     directory = tmp_path_factory.mktemp("root")
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1M", "tmpfs", "/dev/shm"], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1M,nr_inodes=256", "tmpfs", "/dev/shm"], check=True)
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", directory], check=True)
     yield directory
     subprocess.run(["umount", "--lazy", directory, "/dev/shm"], check=True)
@@ -63,3 +66,19 @@ def test_running_machine_continues_after_upgrade(start_cluster):
 
     cluster.binary = CATENA_BINARY
     assert_gateway_restarts(cluster, machine)
+
+
+def test_gateway_starts_without_a_free_inode(cluster):
+    create_volume(cluster)
+    machine = start_writer(cluster, "A")
+    cluster.kill("gateway-1")
+    shutil.rmtree(get_runtime_directory(cluster))
+    with contextlib.suppress(OSError):
+        for index in itertools.count():
+            Path(f"/dev/shm/filler-{index}").touch()
+
+    assert_gateway_restarts(cluster, machine)
+
+    for path in Path("/dev/shm").glob("filler-*"):
+        path.unlink()
+    assert start_reader(cluster).read_character() == "B"

@@ -50,6 +50,7 @@ def test_max_lost_bytes_is_upper_bound(start_cluster, case):
                       "the merge did not finish")
     cluster.run_command("volume", "salvage", VOLUME, "--accept-loss", "--force")
     assert client.read_data(0) is None, "the client that wrote the lost data continues"
+    client.handle.shutdown()  # The process becomes a new client.
     new_client = cluster.connect_client(VOLUME, "gateway-2")
     stale_bytes = new_client.read_data(0, LOST_BLOCK_COUNT).count(b"o")
     require_condition(stale_bytes > 0, "no write was lost")

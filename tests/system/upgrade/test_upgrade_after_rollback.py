@@ -48,7 +48,8 @@ def discard_writes(cluster):
     require_condition(
         wait_until(lambda: cluster.try_command("volume", "confirm", "v", head, *options),
                    HEAL_TIMEOUT, 1), f"`volume confirm` was refused: {cluster.explain_volume('v')}")
-    client = cluster.connect_client("v", "gateway-2")  # The first one saw the discarded writes.
+    client.handle.shutdown()  # It saw the discarded writes, so the process needs a new client.
+    client = cluster.connect_client("v", "gateway-2")
     client.write_blocks("C", 0, 80)
     client.close_connection()
     characters = read_characters(cluster)

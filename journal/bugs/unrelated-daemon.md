@@ -18,5 +18,20 @@ the session and the control group all change when a process becomes a daemon, an
 
 **Test.** `test_unrelated_daemon_is_not_outdated_as_the_fork_of_a_killed_machine`, of which `same_size` is an expected failure.
 
-An independent tester of the fixes (a model) found that a daemon with another first argument, such as the full path of the same program, is still taken for
-the fork. It looks like a fork that has set a title, which must not return as a new client. The expected failure is `test_daemon_with_other_first_argument.py`.
+## Another first argument
+
+An independent tester of the fixes (a model) found that a daemon with another first argument, such as the full path of the same program, was still taken for
+the fork, because it looked like one that has set a title. But a title changes the size only by overwriting the last byte of the arguments, and the kernel then shows
+one string. Two command lines of different sizes that both have several arguments are therefore unrelated. Comparing only the file names of the first arguments
+would have failed for a title that ends in the program's path. The test is `test_daemon_with_other_first_argument.py`.
+
+## Why the same size stays open
+
+| Evidence that any user may read | Why it proves nothing |
+|---|---|
+| The daemon was an orphan while the client still ran | So is the fork of a parent that waits until its daemon is ready, as `qemu -daemonize` does. |
+| The connection closed when the client exited | A daemon may close the sockets that it has inherited, and keep what it has read. |
+| The client was killed | The exit code in `/proc/PID/stat` needs the right to trace, and the parent reaps it at once. |
+| The client's list of children | A fork and the exit of an intermediate process fit between two polls, and a gateway that is down does not poll. |
+
+Each would turn a refusal that a restart ends into a write from outdated memory. `CAP_SYS_PTRACE` would make the recognition exact, and would let the gateway read the memory of every machine.

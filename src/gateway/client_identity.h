@@ -37,12 +37,13 @@ inline bool may_have_fork(const proto::ClientIdentity& client, bool is_interrupt
 }
 
 // A fork can edit its arguments in place. It changes their size only by setting a title, which
-// replaces the first one.
+// replaces the first one, and which the kernel shows as the only one.
 inline bool has_other_arguments(const proto::ClientIdentity& left,
                                 const proto::ClientIdentity& right) {
   return left.command_line_size() != 0 && right.command_line_size() != 0 &&
          left.command_line_size() != right.command_line_size() &&
-         left.first_argument_checksum() == right.first_argument_checksum();
+         (left.first_argument_checksum() == right.first_argument_checksum() ||
+          (left.has_several_arguments() && right.has_several_arguments()));
 }
 
 // Without the stack addresses, the result is also true for an unrelated daemon of the same name

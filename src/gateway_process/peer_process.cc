@@ -98,8 +98,11 @@ Result<proto::ClientIdentity> identify_process(const ProcessStatus& process) {
     const std::string arguments =
         read_file(fmt::format("/proc/{}/cmdline", program.id)).value_or("");
     identity.set_command_line_size(arguments.size());
-    identity.set_first_argument_checksum(
-        compute_crc32c(to_bytes(std::string_view(arguments).substr(0, arguments.find('\0')))));
+    const std::string_view first_argument =
+        std::string_view(arguments).substr(0, arguments.find('\0'));
+    identity.set_first_argument_checksum(compute_crc32c(to_bytes(first_argument)));
+    identity.set_has_several_arguments(arguments.find_first_not_of('\0', first_argument.size()) !=
+                                       std::string::npos);
   }
   if (program.stack_address != 0 && (program.flags & kHasRandomLayout) != 0) {
     identity.set_layout_id(fmt::format("{:x} {}", program.stack_address, get_boot_id()));

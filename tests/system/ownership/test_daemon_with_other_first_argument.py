@@ -2,14 +2,11 @@
 import shutil
 import subprocess
 
-import pytest
-
 from ownership_support import start_writer
 from test_restarted_daemon_is_outdated import (QemuProcess, assert_machine_writes,
                                                start_first_machine)
 
 
-@pytest.mark.open_bug
 def test_unrelated_daemon_writes(cluster, monkeypatch):
     arguments, first_machine = start_first_machine(cluster, is_daemon=False)
     start_process = subprocess.Popen

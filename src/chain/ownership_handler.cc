@@ -224,6 +224,9 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
       reply.set_result(execute_release(request));
       break;
     default:
+      reply.set_is_outdated(
+          request.is_flush() && !has_priority(request) &&
+          table_.is_outdated(request.client_number(), request.first_access_index()));
       append_tag(OwnerTag{.kind = RecordKind::kBarrier});
       break;
   }
@@ -285,6 +288,11 @@ OwnershipHandler::Result OwnershipHandler::execute_access(const OwnershipRequest
   return OwnershipReply::OK;
 }
 
+bool OwnershipHandler::has_priority(const OwnershipRequest& request) const {
+  return table_.get_state().owner.number == request.client_number() ||
+         table_.is_handover_valid(request.client_number(), request.handover_index());
+}
+
 OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipRequest& request) {
   const OwnerTable::State& state = table_.get_state();
   const std::uint64_t number = request.client_number();
@@ -296,7 +304,7 @@ OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipReques
       state.acquire_index != 0) {
     return OwnershipReply::OK;
   }
-  if (state.owner.number != number && !table_.is_handover_valid(number, request.handover_index())) {
+  if (!has_priority(request)) {
     if (table_.is_outdated(number, request.first_access_index())) {
       count_probe("chain.outdated_client_refused");
       return OwnershipReply::OUTDATED;

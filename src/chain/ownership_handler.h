@@ -64,6 +64,8 @@ class OwnershipHandler {
   Result execute_acquire(const proto::OwnershipRequest& request);
   Result execute_release(const proto::OwnershipRequest& request);
   [[nodiscard]] bool is_valid(const proto::OwnershipRequest& request) const;
+  // Returns whether the client is the owner or has a handover.
+  [[nodiscard]] bool has_priority(const proto::OwnershipRequest& request) const;
   void release_owner();
   void query_owner();
 

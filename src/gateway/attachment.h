@@ -87,6 +87,12 @@ class Attachment {
   // A flush has nothing to do, because every completed write is durable. Returns why those writes
   // may be gone nevertheless, or kOk.
   [[nodiscard]] virtual IoStatus get_flush_status() const { return IoStatus::kOk; }
+  // QEMU flushes before it passes its memory to the target of a migration, which is a new client.
+  // If this returns true, only confirm_flush can tell whether that memory is outdated.
+  [[nodiscard]] virtual bool needs_flush_confirmation() const { return false; }
+  virtual void confirm_flush(Completion /*completion*/) {
+    CATENA_CHECK(false, "volume={} is asked to confirm a flush", get_spec().id());
+  }
 
   // Offsets and lengths are in bytes.
   virtual void read(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;

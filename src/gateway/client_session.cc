@@ -97,6 +97,9 @@ void ClientSession::advance() {
       handover.callback(make_error(ErrorCode::kNotFound, "its newest client has just left"));
     }
   }
+  if (!is_attached() || volume_.is_deleted()) {
+    fail_flushes(IoStatus::kNotOwner);
+  }
   if (volume_.is_deleted()) {
     return;
   }
@@ -127,6 +130,8 @@ void ClientSession::advance() {
   if (const auto operation = choose_operation();
       operation && (is_saved() || operation == OwnershipRequest::RELEASE)) {
     send_operation(*operation);
+  } else if (!waiting_flushes_.empty()) {
+    send_flush_query();
   }
 }
 
@@ -189,6 +194,10 @@ void ClientSession::send_operation(OwnershipRequest::Operation operation) {
 
 void ClientSession::handle_reply(const OwnershipReply& reply) {
   const bool is_release = reply.operation() == OwnershipRequest::RELEASE;
+  if (flush_query_time_) {
+    finish_flushes(reply);
+    return;
+  }
   if (record.is_rolled_back() && !is_release) {
     return;
   }
@@ -238,6 +247,10 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
       }
       end_hold();
       write_window.resume(LogIndex{reply.acquire_index()});
+      if (record.has_expired_write()) {
+        record.clear_has_expired_write();
+        context_.client_store.save_record(record, [] {});
+      }
       if (record.identity().has_handover()) {
         record.mutable_identity()->clear_has_handover();
         save_record();
@@ -250,6 +263,7 @@ void ClientSession::finish_operation(const OwnershipReply& reply) {
       }
       record.set_handover_index(reply.commit_index());
       record.clear_is_outdated();
+      record.clear_has_expired_write();
       record.set_commit_epoch(reply.epoch());
       record.set_commit_index(reply.commit_index());
       save_record();
@@ -338,11 +352,15 @@ void ClientSession::handle_outdated_write(const OwnershipReply& reply) {
     return;
   }
   count_probe("gateway.outdated_write_refused");
+  mark_outdated();
+  refuse_writes(IoStatus::kNotOwner, describe_outdated_client(reply));
+}
+
+void ClientSession::mark_outdated() {
   if (!record.is_outdated()) {
     record.set_is_outdated(true);
     context_.client_store.save_record(record, [] {});  // The refusal does not wait for a full disk.
   }
-  refuse_writes(IoStatus::kNotOwner, describe_outdated_client(reply));
 }
 
 void ClientSession::handle_held_write(const OwnershipReply& reply) {
@@ -359,6 +377,10 @@ void ClientSession::handle_held_write(const OwnershipReply& reply) {
   held_time_ = now;
   if (held_duration_ >= kHoldTimeout - kMaxHoldInterval) {
     handler_.request_host(reply.owner());
+  }
+  if (held_duration_ >= kHoldTimeout && !record.has_expired_write()) {
+    record.set_has_expired_write(true);
+    context_.client_store.save_record(record, [] {});
   }
   if (held_duration_ >= kHoldTimeout || !handler_.has_active_connection(*this)) {
     count_probe("gateway.held_write_refused");

@@ -54,6 +54,12 @@ class ClientSession {
   // Runs `callback` in a later call of advance, once is_open or the volume is deleted.
   void add_open_callback(Callback callback);
   void request_handover(std::optional<std::uint64_t> owner_version, HandoverCallback callback);
+  // Records that the chain has found the client current, for a request of `start_time`.
+  void mark_current(TimePoint start_time);
+  // Asks the chain whether the client is outdated. `callback` may run inside any call.
+  void add_flush(Attachment::Completion callback) {
+    waiting_flushes_.push_back(std::move(callback));
+  }
   // From now on the client neither reads nor writes.
   void mark_rolled_back();
   // For a rolled-back client whose number the chain has given to another, which it must not
@@ -71,6 +77,7 @@ class ClientSession {
     return record.has_first_access_index() && record.first_access_index() == 0;
   }
   [[nodiscard]] bool can_read(const GuestRequest& request) const;
+  [[nodiscard]] bool needs_flush_confirmation() const;
   [[nodiscard]] bool can_write() const { return !write_window.is_suspended(); }
   // No write may be sent meanwhile.
   [[nodiscard]] bool is_awaiting_handover() const { return !handovers_.empty(); }
@@ -129,12 +136,18 @@ class ClientSession {
   [[nodiscard]] bool is_preceding_export(const proto::Writer& writer) const;
   void handle_held_write(const proto::OwnershipReply& reply);
   void handle_outdated_write(const proto::OwnershipReply& reply);
+  void mark_outdated();
   void start_retry_timer(Duration delay);
   void refuse_writes(IoStatus status, std::string cause = {});
   void end_hold();
   void suspend_hold();
   [[nodiscard]] std::string describe_held_client(const proto::OwnershipReply& reply);
   [[nodiscard]] std::string describe_outdated_client(const proto::OwnershipReply& reply);
+
+  // In flush_confirmation.cc.
+  void send_flush_query();
+  void finish_flushes(const proto::OwnershipReply& reply);
+  void fail_flushes(IoStatus status);
 
   // In version_2_session.cc.
   void advance_session();
@@ -163,6 +176,10 @@ class ClientSession {
   bool has_logged_wait_ = false;
   std::string refusal_cause_;
   std::vector<PendingHandover> handovers_;
+  std::vector<Attachment::Completion> waiting_flushes_;
+  std::vector<Attachment::Completion> sent_flushes_;
+  std::optional<TimePoint> flush_query_time_;  // While control_window has that query.
+  TimePoint current_until_ = TimePoint::min();
   Lifetime lifetime_;
 };
 

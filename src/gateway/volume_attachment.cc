@@ -5,7 +5,8 @@
 namespace catena {
 
 VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session)
-    : volume_(volume),
+    : loop_(loop),
+      volume_(volume),
       session_(session),
       spec_timer_(loop),
       close_timer_(loop),
@@ -84,11 +85,30 @@ bool VolumeAttachment::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_s
   return volume_.has_delayed_volume(is_selected);
 }
 
-// QEMU completes a migration only after a flush. Its target would be a new client, and would write
-// from the memory of this one.
 IoStatus VolumeAttachment::get_flush_status() const {
   const IoStatus status = volume_.check_session(session_);
   return status == IoStatus::kOk && session_.record.is_outdated() ? IoStatus::kNotOwner : status;
+}
+
+bool VolumeAttachment::needs_flush_confirmation() const {
+  return get_flush_status() == IoStatus::kOk && session_.needs_flush_confirmation();
+}
+
+void VolumeAttachment::confirm_flush(Completion completion) {
+  ++request_count_;
+  const auto flush = flushes_.insert(flushes_.end(), std::move(completion));
+  session_.add_flush(lifetime_.guard([this, flush](const IoResult& result) {
+    loop_.start_timer(0ns, lifetime_.guard([this, flush, result] { finish_flush(flush, result); }));
+  }));
+  volume_.dispatch_requests();
+}
+
+void VolumeAttachment::finish_flush(std::list<Completion>::iterator flush, const IoResult& result) {
+  Completion completion = std::move(*flush);
+  flushes_.erase(flush);
+  handle_request_finished();
+  const IoStatus status = volume_.check_session(session_);
+  completion(status == IoStatus::kOk ? result : IoResult{.status = status});
 }
 
 void VolumeAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "gateway/attachment.h"
 #include "gateway/client_table.h"
 #include "gateway/guest_request.h"
@@ -23,6 +25,8 @@ class VolumeAttachment : public Attachment {
   [[nodiscard]] bool has_delayed_volume(
       absl::FunctionRef<bool(VolumeId)> is_selected) const override;
   [[nodiscard]] IoStatus get_flush_status() const override;
+  [[nodiscard]] bool needs_flush_confirmation() const override;
+  void confirm_flush(Completion completion) override;
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void write(std::uint64_t offset, Buffer data, Completion completion) override;
   void zero(std::uint64_t offset, std::uint64_t length, Completion completion) override;
@@ -49,13 +53,16 @@ class VolumeAttachment : public Attachment {
 
  private:
   bool prepare_acquisition(Callback& callback);
+  void finish_flush(std::list<Completion>::iterator flush, const IoResult& result);
   void finish_close_if_drained();
 
+  EventLoop& loop_;
   VolumeClient& volume_;
   ClientSession& session_;
   DisconnectReason disconnect_reason_ = DisconnectReason::kInterrupted;
   std::function<bool()> hangup_check_;
   std::size_t request_count_ = 0;
+  std::list<Completion> flushes_;
   bool has_written_ = false;
   std::function<void()> spec_callback_;
   Timer spec_timer_;

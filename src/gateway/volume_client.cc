@@ -625,13 +625,16 @@ void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::it
   GuestRequestList finished;
   finished.splice(finished.end(), list, request);
   if (request->attachment != nullptr) {
-    const ClientSession& session = request->attachment->get_session();
+    ClientSession& session = request->attachment->get_session();
     if (session.record.is_rolled_back() && request->result.status == IoStatus::kOk) {
       request->result = {.status = IoStatus::kRolledBack};
     } else if (get_spec().is_hidden()) {
       request->result = {.status = IoStatus::kDeleted};
     } else if (request->result.status == IoStatus::kNotOwner) {
       request->result.cause = session.get_refusal_cause();
+    } else if (request->is_write() && !request->is_acquisition &&
+               request->result.status == IoStatus::kOk) {
+      session.mark_current(request->arrival_time);
     }
     request->attachment->handle_request_finished();
     request->is_metered = (request->kind == RequestKind::kRead || request->is_write()) &&

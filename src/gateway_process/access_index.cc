@@ -191,6 +191,8 @@ void erase_ended_entries(const std::vector<Entry>& entries) {
 std::string encode_record(ClientRecord record) {
   record.clear_volume();
   record.clear_has_lost_connection();
+  record.clear_is_outdated();
+  record.clear_has_expired_write();
   record.mutable_identity()->clear_description();
   record.mutable_identity()->clear_credential();
   return record.SerializeAsString();

@@ -428,7 +428,9 @@ void Connection::execute_request(const Request& request, Buffer payload) {
       }
       [[fallthrough]];
     default:
-      if (const IoStatus status = attachment_->get_flush_status(); status != IoStatus::kOk) {
+      if (request.command.get() == Command::kFlush && attachment_->needs_flush_confirmation()) {
+        attachment_->confirm_flush(make_completion(request));
+      } else if (const IoStatus status = attachment_->get_flush_status(); status != IoStatus::kOk) {
         const IoFailure failure = describe_failure({.status = status}, Access::kWrite);
         send_error(request, static_cast<ErrorNumber>(failure.error_number), failure.cause);
       } else {
@@ -464,8 +466,10 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
   completion_time_ = loop_.get_time();
   const std::size_t queued_bytes = stream_.get_queued_bytes();
   if (result.status == IoStatus::kOk) {
-    statistics_.get_command(get_guest_command(command))
-        .add_request(request.length.get(), loop_.get_time() - start_time);
+    if (command != Command::kFlush) {
+      statistics_.get_command(get_guest_command(command))
+          .add_request(request.length.get(), loop_.get_time() - start_time);
+    }
     if (is_modifying(command)) {
       held_replies_.push_back(request);
       release_write_replies();

@@ -39,6 +39,20 @@ class PausedQemu:
             require_condition(line and '"error"' not in line, f"{command} failed: {line}")
         return json.loads(line[line.index("{"):])["return"]
 
+    def read_block(self):
+        command = f'qemu-io -d {DEVICE_PATH} "read 0 4k"'
+        self.call_monitor("human-monitor-command", {"command-line": command})
+
+    def migrate_machine(self):
+        """Discards the memory, and returns "completed" or "failed"."""
+        self.call_monitor("migrate", {"uri": "exec:cat >/dev/null"})
+
+        def get_final_status():
+            status = self.call_monitor("query-migrate", {})["status"]
+            return status if status in ("completed", "failed") else None
+
+        return wait_until(get_final_status, "the migration has ended")
+
     def write_block(self, character):
         """QEMU does not report the result."""
         command = f'qemu-io -d {DEVICE_PATH} "write -P {ord(character)} 0 4k"'

@@ -4,8 +4,8 @@ import contextlib
 import pytest
 
 from harness import IO_TIMEOUT
-from ownership_support import (create_volume, get_address, get_arguments, make_server,
-                               start_reader, start_writer, take_over_volume, wait_for_owner)
+from ownership_support import (PausedQemu, create_volume, get_address, get_arguments, make_server,
+                               start_reader, start_writer)
 from socket_proxy import SocketProxy
 
 pytestmark = pytest.mark.open_bug
@@ -16,15 +16,17 @@ def volume(cluster):
     create_volume(cluster)
 
 
-def test_migration_target_of_an_outdated_machine_cannot_write(cluster):
-    """The target connects, and first uses the disk after its source has exited."""
-    source = start_writer(cluster, "O")
-    take_over_volume(cluster).quit_process()
-    wait_for_owner(cluster, None)
+def test_target_of_a_second_start_is_outdated_by_the_owners_later_write(cluster):
+    """The second start has only read. Its target connects and waits like one of the owner."""
+    owner = start_writer(cluster, "O")
+    source = PausedQemu(cluster, get_arguments(cluster))
+    source.read_block()
     target = cluster.start_qemu(get_arguments(cluster))
-    source.quit_process()
+    has_migrated = source.migrate_machine() == "completed"
+    owner.write_block("N")
+    owner.quit_process()
 
-    assert not target.try_write("X", IO_TIMEOUT)
+    assert not (has_migrated and target.try_write("X", IO_TIMEOUT))
 
 
 def test_machines_behind_one_proxy_do_not_write_together(cluster):

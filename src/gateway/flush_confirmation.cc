@@ -1,0 +1,73 @@
+// The part of ClientSession that fails the flush of an outdated client. See
+// Attachment::needs_flush_confirmation. It suffices that the source of a migration was current at
+// some time after the target had connected, because a later write then outdates the target.
+#include "base/probe.h"
+#include "gateway/client_session.h"
+
+namespace catena {
+namespace {
+
+using proto::OwnershipRequest;
+
+// No takeover, start of a target and migration fit into this time after a reply. The flush that
+// follows a guest's write therefore costs nothing.
+constexpr Duration kConfirmationLifetime = 50ms;
+// The reply to an older request may have waited in a paused or partitioned gateway.
+constexpr Duration kMaxConfirmationAge = 1s;
+
+}  // namespace
+
+void ClientSession::mark_current(TimePoint start_time) {
+  current_until_ = std::max(
+      current_until_,
+      std::min(context_.loop.get_time() + kConfirmationLifetime, start_time + kMaxConfirmationAge));
+}
+
+// An unidentified connection cannot serve a machine.
+bool ClientSession::needs_flush_confirmation() const {
+  return context_.loop.get_time() >= current_until_ && is_identified(record.identity()) &&
+         record.client_number() != 0;
+}
+
+void ClientSession::send_flush_query() {
+  count_probe("gateway.flush_query");
+  OwnershipRequest request;
+  request.set_operation(OwnershipRequest::QUERY);
+  request.set_is_flush(true);
+  request.set_client_number(record.client_number());
+  request.set_first_access_index(record.has_first_access_index() ? record.first_access_index()
+                                                                 : UINT64_MAX);
+  request.set_handover_index(record.handover_index());
+  sent_flushes_ = std::exchange(waiting_flushes_, {});
+  flush_query_time_ = context_.loop.get_time();
+  control_window.send_request(std::move(request));
+}
+
+void ClientSession::finish_flushes(const proto::OwnershipReply& reply) {
+  const TimePoint start_time = std::exchange(flush_query_time_, std::nullopt).value();
+  IoResult result;
+  if (reply.is_outdated()) {
+    count_probe("gateway.outdated_flush_refused");
+    mark_outdated();
+    result = {.status = IoStatus::kNotOwner, .cause = describe_outdated_client(reply)};
+  } else if (record.has_expired_write() && reply.has_owner() &&
+             reply.owner().client_number() != record.client_number()) {
+    // Its target would pass for that of the owner, whose later writes would not outdate it.
+    result = {.status = IoStatus::kNotOwner, .cause = describe_held_client(reply)};
+  } else {
+    mark_current(start_time);
+  }
+  for (Attachment::Completion& callback : std::exchange(sent_flushes_, {})) {
+    callback(result);
+  }
+}
+
+void ClientSession::fail_flushes(IoStatus status) {
+  for (auto* flushes : {&sent_flushes_, &waiting_flushes_}) {
+    for (Attachment::Completion& callback : std::exchange(*flushes, {})) {
+      callback({.status = status});
+    }
+  }
+}
+
+}  // namespace catena

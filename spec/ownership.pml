@@ -63,7 +63,7 @@ typedef Client {
   /* Known only to the monitor. */
   byte applied_number;
   bool has_read;
-  byte source;        /* Table.holder when it connected: it may be that client's migration target. */
+  byte source;        /* The index + 1 of a client whose migration target it may be, or 0. */
   bool has_met_owner; /* A client that had written has owned the volume since then. */
   bool may_be_target; /* Another client has begun to write after that. */
   bool is_alone;
@@ -164,7 +164,14 @@ inline end_acquisition() {
 }
 
 inline release_owner() {
+#ifdef MISTAKE_VOID_OWNER_HAS_TARGETS
   end_acquisition();
+#else
+  if
+  :: table.acquire_index != 0 -> end_acquisition()
+  :: else
+  fi;
+#endif
   append_table_change();
   table.owner = 0;
   table.owner_token = 0;
@@ -355,8 +362,8 @@ end:
        table.index++;
        table.client_count++;
        SELF.number = table.client_count;
-       SELF.source = table.holder;
-       SELF.has_met_owner = table.owner != 0 && table.owner == table.last_writer;
+       SELF.source = (table.acquire_index != 0 -> table.holder : 0);
+       SELF.has_met_owner = table.acquire_index != 0 && table.owner == table.last_writer;
        observe_index()
      }
   :: d_step { /* The client is unidentified, and may have read anything. */
@@ -415,6 +422,10 @@ end:
             HAS_OTHER_OWNER && timeout_count < MAX_TIMEOUTS ->
             timeout_count++;
 #ifndef MISTAKE_SILENT_OWNER_KEEPS_WRITING
+            if
+            :: table.acquire_index != 0 -> end_acquisition()
+            :: else
+            fi;
             append_table_change();
             table.acquire_index = 0;
 #endif
@@ -423,6 +434,23 @@ end:
           }
        :: result = 0
        fi
+     }
+  :: d_step { /* The last writer flushes without an acquisition, and may complete a migration. */
+       IS_RUNNING(client) && SELF.number == table.last_writer && table.acquire_index == 0 &&
+       timeout_count > 0 && table.released_count != table.client_count ->
+#ifndef MISTAKE_FLUSH_HAS_NO_TARGETS
+       table.released_count = table.client_count;
+#endif
+       FOR_CLIENTS(other) {
+         if
+         :: other > client && clients[other].number != 0 && clients[other].source == 0 ->
+            clients[other].source = client + 1
+         :: else
+         fi;
+         clients[other].has_met_owner = clients[other].number != 0
+       }
+       clear_alone_flags();
+       result = 0
      }
   :: d_step { /* The client sends a write. */
        IS_RUNNING(client) && SELF.has_access && !SELF.has_write && write_count < MAX_WRITES ->

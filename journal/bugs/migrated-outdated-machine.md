@@ -1,33 +1,57 @@
 # Migrating an outdated machine let it write again
 
-**Found by** code review.
+**Found by** code review. An independent tester of the fixes (a model) found the case of the held write.
 
-**How it showed.** A machine had paused at a refused write. Its migration completed, and the target was a new client with the outdated memory.
+**How it showed.** The migration of an outdated machine completed, and the target was a new client with the outdated memory.
 
 **Cause.** NBD does not say that a client is a migration's target, or whose.
 
-**Fix, for a machine that has tried to write.** Earlier attempts all looked at the target. But the source flushes its disks before it hands
-over, and QEMU fails the migration if that fails. It skips the flush only if the disk has had no write since the last successful one, and a refused write counts.
-So a client's flushes now fail from its first refusal until a handover. The mark is in its record and outlasts a restart of the gateway.
+## First fix, for a machine that has tried to write
 
-**Cost.** None for a client that is not outdated. The refusal does not wait for the record, so after a crash just then the mark returns only with the next write.
+Earlier attempts all looked at the target. But the source flushes its disks before it hands over, and QEMU fails the migration if that fails.
+So a client's flushes fail from its first refusal until a handover. The mark is in its record and outlasts a restart of the gateway.
 
-**Tests.** `test_outdated_machine_cannot_migrate.py`. Its migration completed before the fix. A first version booted a Linux guest and had the same
-results, but that boot timed out on an overloaded machine, so the test's QEMU now has no guest.
+| Evidence at the target | Why it does not help |
+|---|---|
+| Its requests | They can be those of a new start. |
+| `-incoming` in its command line, which any user may read | A restore of the last owner's saved memory has it too, and so has the migration of a machine that has only read. |
+| An outdated client that was still connected when it connected | That is also the state after every takeover from a host that is out of reach, in which the next start must work. |
+
+## Second fix, for every outdated machine
+
+The first fix stopped there because of a wrong guess: that QEMU skips the flush of a disk that has had no write since the last one. That holds for the flush to
+a disk, but the NBD driver's flush is the one to the operating system, which QEMU always sends. A trace of `qemu-nbd` showed one at `stop`, one more at the end of
+the migration and two at the exit, for a QEMU 7.2 that had never written.
+
+A flush now asks the head whether an acquisition would be refused as outdated. It suffices that the source was current at any time after the target
+connected, because a later write outdates the target.
+
+| When to ask | Verdict |
+|---|---|
+| At every flush | Exact, but adds a commit to each `fsync` of each guest. |
+| Unless the client believes that it is the owner | The machine that matters believes just that: it has not heard of the takeover. |
+| Unless a write was acknowledged since the last flush | That write may be hours old. |
+| Unless a write was acknowledged within 50 ms, and had arrived within 1 s | Chosen. A takeover, the start of a target and its migration would have to fit into that time. The second bound covers a reply that has waited in a paused gateway. |
+
+A machine whose held write has timed out is not outdated while the owner is idle, and its target would pass for the owner's. Its flushes therefore fail while
+another client owns the volume.
+
+**Cost.** A flush that does not follow a write takes one commit, at most 20 a second for a client, and waits while the chain is stalled. So do `stop` and `quit` of
+an idle QEMU, and a machine cannot migrate away from a gateway that is cut off. A reader that has opened the volume for writing gets EPERM for a flush once it is outdated.
+Unidentified connections and NVMe exports do not ask, and a head of 0.3.0 answers that the client is current.
+
+**Tests.** `test_outdated_machine_cannot_migrate.py` and `test_machine_migrates_after_held_write.py`. A first version booted a Linux guest and had the same
+results, but that boot timed out on an overloaded machine, so the tests' QEMU has no guest.
 
 ## What remains
 
-A machine that has not tried to write since it became outdated. If it has flushed its writes, its gateway receives nothing during the migration.
+A second start that has only read is current while the owner is idle. If it is migrated then, and the owner writes and leaves before the target's first access,
+the target writes from outdated memory. At its flush it has connected and read beside an idle owner, which is exactly the state of that owner's real target
+after the switch, whose flushes must succeed.
 
-| Evidence | Why it does not help |
+| Option | Why not |
 |---|---|
-| The target's requests | They can be those of a new start. |
-| `-incoming` in the target's command line, which any user may read | A restore of the last owner's saved memory has it too, and so has the migration of a machine that has only read. Refusing it without an owner would stop both. |
-| An outdated client that was still connected when the target connected | That is also the state after every takeover from a host that is out of reach, in which the next start must work. |
-| Asking the chain at each flush | It would cover only unflushed writes, and add a round trip to every flush of every guest. |
+| Hold such a flush like a write | Every QEMU that only reads beside an idle owner would take 60 s to stop or quit. |
+| Let the owner's next write outdate the clients that connected before such a flush | A backup that closes the volume during a real migration would stop the target. |
 
-`test_migration_target_of_an_outdated_machine_cannot_write` stays an expected failure.
-
-An independent tester of the fixes (a model) found a second case: a machine that paused when its held write failed after 60 s, and became outdated later.
-`handle_held_write` sets no mark. Setting it there would also fail the flushes of a client that is not outdated, so its next acquisition would have to clear it.
-That was not built. The expected failure is `test_machine_migrates_after_held_write.py`.
+The expected failure is `test_target_of_a_second_start_is_outdated_by_the_owners_later_write`.

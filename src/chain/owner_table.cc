@@ -95,6 +95,11 @@ void OwnerTable::apply(const Record& record) {
         end_acquisition();
       }
       break;
+    case RecordKind::kBarrier:
+      if (tag.number != 0) {
+        state_.released_client_count = tag.number;
+      }
+      break;
     case RecordKind::kVoidWrites:
       state_.version = record.index;
       state_.acquire_index = 0;

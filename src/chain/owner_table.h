@@ -42,8 +42,9 @@ class OwnerTable {
     // An attachment counts as a write of a new client that is nobody.
     Client last_writer;
     std::uint64_t min_client_number = 0;  // Every lower client but last_writer is outdated.
-    // The client_count when last_writer's last acquisition ended. Each of those clients may be the
-    // target of its migration, so the first write of another client outdates them.
+    // The client_count when last_writer's last acquisition ended or was voided, or at its later
+    // flush. Each of those clients may be the target of its migration, so the first write of
+    // another client outdates them.
     std::uint64_t released_client_count = 0;
     LogIndex first_write_index = 0;  // Of last_writer, since another client wrote.
     LogIndex last_write_index = 0;

@@ -227,7 +227,11 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
       reply.set_is_outdated(
           request.is_flush() && !has_priority(request) &&
           table_.is_outdated(request.client_number(), request.first_access_index()));
-      append_tag(OwnerTag{.kind = RecordKind::kBarrier});
+      if (request.is_flush() && request.client_number() == state.last_writer.number) {
+        set_target_count(state.client_count);
+      } else {
+        append_tag(OwnerTag{.kind = RecordKind::kBarrier});
+      }
       break;
   }
   if (reply.result() == OwnershipReply::HELD) {
@@ -278,6 +282,9 @@ OwnershipHandler::Result OwnershipHandler::execute_access(const OwnershipRequest
         return OwnershipReply::OK;
       case OwnerMonitor::Verdict::kSilent:
         count_probe("chain.owner_writes_voided");
+        if (state.owner.number == state.last_writer.number) {
+          set_target_count(state.client_count);
+        }
         append_tag(OwnerTag{.kind = RecordKind::kVoidWrites});
         return OwnershipReply::OK;
       case OwnerMonitor::Verdict::kAlive:
@@ -337,10 +344,27 @@ OwnershipHandler::Result OwnershipHandler::execute_release(const OwnershipReques
   if (request.table_version() != table_.get_state().version) {
     return OwnershipReply::STALE_VERSION;
   }
-  append_tag(OwnerTag{.number = request.client_number(),
-                      .gateway = strip_shard(NodeId{request.gateway()}),
-                      .kind = RecordKind::kRelease});
+  append_release(request.client_number(), strip_shard(NodeId{request.gateway()}));
   return OwnershipReply::OK;
+}
+
+// An owner whose writes are void has completed no migration since its last flush. That does not
+// hold for an NVMe export, whose flushes do not reach the chain, and an imported session has no
+// token.
+void OwnershipHandler::append_release(std::uint64_t client_number, NodeId gateway) {
+  const OwnerTable::State& state = table_.get_state();
+  const bool is_void = state.owner_token != 0 && state.acquire_index == 0 &&
+                       !is_export_process(state.owner.process_id);
+  const std::uint64_t target_count = state.released_client_count;
+  append_tag(OwnerTag{.number = client_number, .gateway = gateway, .kind = RecordKind::kRelease});
+  if (is_void && state.released_client_count != target_count) {
+    set_target_count(target_count);
+  }
+}
+
+void OwnershipHandler::set_target_count(std::uint64_t client_count) {
+  append_tag(OwnerTag{.number = context_.is_format_4_enabled() ? client_count : 0,
+                      .kind = RecordKind::kBarrier});
 }
 
 bool OwnershipHandler::is_valid(const OwnershipRequest& request) const {
@@ -367,8 +391,7 @@ void OwnershipHandler::release_owner() {
   const OwnerTable::Client& owner = table_.get_state().owner;
   spdlog::info("volume={} releases its owner, {} on {}: it has ended or does not answer",
                position_.volume, describe_process(owner.process_id), owner.gateway);
-  append_tag(
-      OwnerTag{.number = owner.number, .gateway = owner.gateway, .kind = RecordKind::kRelease});
+  append_release(owner.number, owner.gateway);
 }
 
 // The owner's gateway may reach only some of the members.

@@ -67,6 +67,9 @@ class OwnershipHandler {
   // Returns whether the client is the owner or has a handover.
   [[nodiscard]] bool has_priority(const proto::OwnershipRequest& request) const;
   void release_owner();
+  void append_release(std::uint64_t client_number, NodeId gateway);
+  // Appends a barrier. See OwnerTable::State::released_client_count.
+  void set_target_count(std::uint64_t client_count);
   void query_owner();
 
   ChainContext& context_;

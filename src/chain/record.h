@@ -24,7 +24,7 @@ enum class RecordKind : std::uint32_t {
   kZero = 7,
   // The following have an OwnerTag and no blocks. See OwnerTable.
   kEndSessions = 8,
-  kBarrier = 9,  // Has no effect. Its commit proves that the head is current.
+  kBarrier = 9,  // Its commit proves that the head is current.
   kOpenClient = 10,
   kAcquire = 11,
   kRelease = 12,
@@ -53,8 +53,10 @@ struct RecordTag {
 // The same for a change of ownership. It can be read as a RecordTag to find its kind.
 struct OwnerTag {
   std::uint64_t session_token = 0;  // For kAcquire.
-  std::uint64_t number = 0;         // Of the client; for kAttach, the attachment sequence.
-  std::uint32_t process_id = 0;     // For kAcquire, as is the next field.
+  // Of the client. For kAttach, the attachment sequence. For kBarrier, 0 or in format 4 the new
+  // OwnerTable::State::released_client_count.
+  std::uint64_t number = 0;
+  std::uint32_t process_id = 0;  // For kAcquire, as is the next field.
   std::uint32_t never_expires = 0;
   NodeId gateway = NodeId::kNone;       // Of the client or attachment. Without its shard.
   NodeId reply_server = NodeId::kNone;  // Always kNone: the head answers.

@@ -20,7 +20,8 @@ FAILURE_MESSAGE = "the requests of new clients wait"
 def temporary_root(tmp_path_factory):
     """Mounts a small /dev/shm in the test's mount namespace, and another tmpfs for the cluster."""
     directory = tmp_path_factory.mktemp("root")
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1M,nr_inodes=256", "tmpfs", "/dev/shm"], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1M,nr_inodes=256", "tmpfs", "/dev/shm"],
+                   check=True)
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", directory], check=True)
     yield directory
     subprocess.run(["umount", "--lazy", directory, "/dev/shm"], check=True)

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/capacity/redundancy_monitor.h"
 #include "sim/capacity/storm.h"
+#include "sim/cluster/trace.h"
 
 namespace catena::sim {
 namespace {
@@ -29,6 +31,31 @@ TEST(HealTest, RequestToAnIdleChainWithARestartedMemberDoesNotWaitForTheStallThr
   const StormResult result = run_storm(options);
   EXPECT_LT(result.heal_p99, 50ms);
   EXPECT_LT(result.heal_time.value_or(1h), 15s);
+}
+
+// With this failure timeout, as in a starved zone, the leader leaves the change to the slow head.
+TEST(HealTest, SlowHeadDoesNotRejectTheServersThatRejoinItsOnlyCopy) {
+  World world(1);
+  const TraceLog trace_log(world, false);
+  CapacityZone zone(world, {.server_count = 4, .servers_per_host = 1, .failure_timeout = 4s});
+  const RedundancyMonitor redundancy(zone);
+  world.run_for(10s);
+  OpenLoop load(zone, {.volumes_per_server = 1, .requests_per_server = 10});
+  const VolumeId volume = load.get_busiest_volume();
+  const std::vector<NodeId> chain = redundancy.list_members(volume);
+  load.start_arrivals();
+  zone.stop_node(chain[1]);
+  zone.stop_node(chain[2]);
+  world.run_for(5s);
+  load.set_load_factor(0);
+  world.run_for(1s);
+  ASSERT_EQ(redundancy.list_members(volume).size(), 2);
+  const Epoch epoch = redundancy.get_metadata().find_volume(volume)->volume().epoch();
+  zone.get_link(chain[0]).options.delay = 2500ms;
+  zone.start_node(chain[1]);
+  zone.start_node(chain[2]);
+  EXPECT_TRUE(world.run_until([&] { return redundancy.list_members(volume).size() == 3; }, 60s));
+  EXPECT_EQ(redundancy.get_metadata().find_volume(volume)->volume().epoch(), epoch + 1);
 }
 
 }  // namespace

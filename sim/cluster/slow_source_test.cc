@@ -1,4 +1,4 @@
-// Copies from sources whose disks are slow or hang.
+// Copies from sources whose disks are slow or hang, or whose packets are late.
 
 #include "sim/cluster/scenario_fixture.h"
 
@@ -7,8 +7,29 @@ namespace {
 
 constexpr Duration kDiskLatency = 1500ms;
 
+// Delays the messages of one sender.
+struct SenderDelay final : LinkModel {
+  std::optional<Duration> transmit_message(NodeId sender, NodeId, std::size_t) override {
+    return sender == slow_sender ? delay : 0ns;
+  }
+  [[nodiscard]] bool is_blocked(NodeId, NodeId) const override { return false; }
+
+  NodeId slow_sender = NodeId::kNone;
+  Duration delay{};
+};
+
 class SlowSourceTest : public ScenarioTest {
  protected:
+  ~SlowSourceTest() override { cluster_->get_network().set_link_model(nullptr); }
+
+  // The delay rises slowly, so that the heartbeats do not time out.
+  void delay_messages(NodeId sender, Duration delay) {
+    cluster_->get_network().set_link_model(&links_);
+    for (links_.slow_sender = sender; links_.delay < delay; links_.delay += 100ms) {
+      world_.run_for(500ms);
+    }
+  }
+
   void replace_disk(NodeId server) {
     cluster_->stop_node(server, StopMode::kCrash);
     cluster_->erase_disk(server);
@@ -33,7 +54,20 @@ class SlowSourceTest : public ScenarioTest {
           world_.run_until([&] { return get_guest().is_idle(); }, end_time - world_.get_time());
     }
   }
+
+  SenderDelay links_;
 };
+
+TEST_F(SlowSourceTest, FormerMembersRejoinTheOnlyCopyOnAServerThatAnswersAfterSeconds) {
+  const std::vector<NodeId> chain = start_with_volume();
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write({0, kVolumeBlocks * kSectorsPerBlock});
+  delay_messages(chain[0], 2500ms);
+  start_servers();
+  world_.run_for(90s);
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().by_copy_count(3), 1);
+}
 
 TEST_F(SlowSourceTest, CopyFinishesIfTheReadsOfEverySourceOutlastTheFetchTimeout) {
   start_copy_from_slow_disks();

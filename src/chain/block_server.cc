@@ -12,6 +12,9 @@ namespace catena {
 namespace {
 
 constexpr Duration kEarlyRequestTimeout = 2s;
+// An expired stream sends nothing, but keeps its request: the grants of a server whose heartbeats
+// are late expire between their renewals.
+constexpr Duration kLateRenewalTimeout = 2s;
 // A server's traffic up to this rate congests nothing, so its probes would only cost messages.
 constexpr double kUnprobedBytesPerSecond = 128 * kKiB;
 constexpr double kUnprobedBurstBytes = 2 * kMinGrantBurstBytes;
@@ -139,7 +142,7 @@ void BlockServer::handle_grant(const proto::Grant& grant) {
                          get_burst_bytes(grant), now);
   stream.required_bucket.set_rate(static_cast<double>(get_required_rate(grant)),
                                   get_burst_bytes(grant), now);
-  stream.expiry_timer.start(get_expiry(grant) - now,
+  stream.expiry_timer.start(get_expiry(grant) - now + kLateRenewalTimeout,
                             [this, grant_id = grant.id()] { streams_.erase(grant_id); });
   if (auto request = std::exchange(stream.early_request, std::nullopt)) {
     serve(stream, std::move(*request));

@@ -15,7 +15,7 @@ using Request = proto::ChangeRequest;
 
 constexpr Duration kResendInterval = 250ms;
 // A joining server that is this many intervals slower than every old member is rejected. Requests
-// to an old member continue after that, once in this many intervals.
+// continue after that, once in this many intervals.
 constexpr int kMaxTimeoutCount = 8;
 // The delay before a standby runner starts, and between its requests.
 constexpr Duration kStandbyInterval = 1s;
@@ -88,6 +88,9 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
     }
     awaited_servers_.erase(sender);
     timeout_count_ = 0;
+    if (participant.was_member) {
+      old_member_delay_ = std::max(old_member_delay_, context_.loop.get_time() - step_start_time_);
+    }
     if (awaited_servers_.empty()) {
       finish_step();
     } else if (is_exclusion_ && step_ == Request::SEAL && !is_own_seal_deferred()) {
@@ -243,6 +246,7 @@ void ChangeRunner::start_timer() {
 
 void ChangeRunner::start_step(Step step) {
   step_ = step;
+  step_start_time_ = context_.loop.get_time();
   timeout_count_ = 0;
   awaited_servers_.clear();
   for (const Participant& participant : coordinator_.get_participants()) {
@@ -338,10 +342,12 @@ void ChangeRunner::handle_timeout() {
   const bool awaits_old_member = std::ranges::any_of(awaited_servers_, [this](NodeId server) {
     return coordinator_.find_participant(server)->was_member;
   });
-  if (++timeout_count_ >= kMaxTimeoutCount && step_ <= Request::PREPARE && !awaits_old_member &&
-      !is_exclusion_) {
+  // The slow server may be this one, also in a step that no other old member takes part in.
+  const bool is_overdue =
+      ++timeout_count_ >= kMaxTimeoutCount + (old_member_delay_ / kResendInterval);
+  if (is_overdue && step_ <= Request::PREPARE && !awaits_old_member && !is_exclusion_) {
     handle_join_failure(*awaited_servers_.begin(), false);
-  } else if (timeout_count_ >= kMaxTimeoutCount && step_ == Request::PROBE) {
+  } else if (is_overdue && step_ == Request::PROBE) {
     timer_.cancel();
   } else if (timeout_count_ < kMaxTimeoutCount || timeout_count_ % kMaxTimeoutCount == 0) {
     send_requests();

@@ -93,6 +93,8 @@ class ChangeRunner {
   Step step_ = proto::ChangeRequest::PROBE;
   std::set<NodeId> awaited_servers_;
   int timeout_count_ = 0;  // Since the last reply.
+  TimePoint step_start_time_;
+  Duration old_member_delay_{};  // The longest that an old member has taken for a step.
   proto::Volume activation_;
   Timer timer_;
 };

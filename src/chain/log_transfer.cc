@@ -161,7 +161,9 @@ void LogFetcher::handle_timeout(Duration waited) {
   const NodeId source{prepare_.source()};
   PeerMonitor& monitor = context_.host.get_peer_monitor();
   monitor.probe_peer(source);
-  if (waited < kLinkDelayFactor * monitor.get_link_delay(source)) {
+  // A joining server has yet to measure its link to a source that is slow for everyone.
+  const Duration source_delay(attempt_count_ == 1 ? prepare_.source_delay_ns() : 0);
+  if (waited < std::max(kLinkDelayFactor * monitor.get_link_delay(source), source_delay)) {
     timer_.start(kRetryInterval, [this, waited] { handle_timeout(waited + kRetryInterval); });
   } else {
     send_request();

@@ -174,6 +174,13 @@ proto::Prepare ChangeCoordinator::make_prepare() const {
   prepare.set_source_address(source.member.address());
   if (source.report) {
     *prepare.mutable_source_records() = source.report->unverified_records();
+    TimePoint first_report_time = source.report_time;
+    for (const Participant& participant : participants_) {
+      if (participant.report) {
+        first_report_time = std::min(first_report_time, participant.report_time);
+      }
+    }
+    prepare.set_source_delay_ns((source.report_time - first_report_time).count());
   }
   *prepare.mutable_rollbacks() = record_->rollbacks();
   if (rollback_) {

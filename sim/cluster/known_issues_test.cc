@@ -8,7 +8,7 @@ namespace {
 using KnownIssuesTest = ScenarioTest;
 
 // Each damaged block ends a grant, and the source repairs only the blocks that it has found.
-TEST_F(KnownIssuesTest, UndetectedDamageOnBothSourcesMissesTheHealDeadline) {
+TEST_F(KnownIssuesTest, UndetectedDamageOnBothSourcesWithdrawsTheHealDeadline) {
   constexpr std::uint64_t kBlockCount = 16'000;
   start_cluster({.server_count = 3, .rack_count = 3, .capacity_blocks = 2 * kBlockCount});
   fill_volume(kBlockCount);
@@ -23,7 +23,8 @@ TEST_F(KnownIssuesTest, UndetectedDamageOnBothSourcesMissesTheHealDeadline) {
   cluster_->start_node(chain[2]);
   world_.run_for(1min);
   const admin::ClusterStatus status = get_cluster_status(*cluster_);
-  EXPECT_LT(status.recovery().heal_deadline(), status.time());
+  ASSERT_TRUE(status.recovery().has_withdrawn_heal_deadline());
+  EXPECT_LT(status.recovery().withdrawn_heal_deadline(), status.time());
   wait_until_healthy(*cluster_);
 }
 

@@ -98,16 +98,19 @@ TEST_F(SlowSourceTest, StatusReportsTheSlowCopyBeforeTheDeadline) {
   start_copy_from_slow_disks();
   write_for(15s);
   const admin::ClusterStatus status = get_cluster_status(*cluster_);
-  EXPECT_GT(status.recovery().heal_deadline(), status.time() + 10);
+  EXPECT_GT(status.recovery().withdrawn_heal_deadline(), status.time() + 10);
   EXPECT_EQ(std::ranges::count(status.problems(), "recovery_slow", &admin::Problem::kind), 1);
 }
 
-TEST_F(SlowSourceTest, KnownIssueSlowDisksMissTheHealDeadline) {
+TEST_F(SlowSourceTest, StatusGivesNoDeadlineThatSlowDisksWouldMiss) {
   start_copy_from_slow_disks();
-  write_for(1min);
-  const admin::ClusterStatus status = get_cluster_status(*cluster_);
-  ASSERT_TRUE(status.recovery().has_heal_deadline());
-  EXPECT_LT(status.recovery().heal_deadline(), status.time());
+  write_for(15s);
+  for (int count = 0; count < 10; ++count) {
+    const admin::ClusterStatus status = get_cluster_status(*cluster_);
+    ASSERT_EQ(status.volumes().by_copy_count(2), 1);
+    EXPECT_FALSE(status.recovery().has_heal_deadline());
+    write_for(5s);
+  }
 }
 
 TEST_F(SlowSourceTest, CopyLeavesASourceWhoseReadsHang) {

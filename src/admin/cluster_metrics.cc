@@ -101,9 +101,10 @@ void write_recovery_metrics(const ClusterStatus::Recovery& recovery, MetricsWrit
     writer.add_gauge("recovery_guard_disabled", "Names a setting that switches a guard off.", 1,
                      {{"setting", setting}});
   }
-  if (recovery.has_heal_deadline()) {
-    writer.add_gauge("recovery_heal_deadline_timestamp_seconds", "The published heal deadline.",
-                     recovery.heal_deadline());
+  if (recovery.has_heal_deadline() || recovery.has_withdrawn_heal_deadline()) {
+    writer.add_gauge("recovery_heal_deadline_timestamp_seconds",
+                     "The heal deadline, also while it is withdrawn.",
+                     std::max(recovery.heal_deadline(), recovery.withdrawn_heal_deadline()));
   }
 }
 

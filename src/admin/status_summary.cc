@@ -106,6 +106,9 @@ std::string describe_deadline(const ClusterStatus& status) {
                                        recovery.volumes_blocked_on_space();
   const std::string excluded =
       format_count(excluded_count, "volume") + " that cannot be copied now";
+  if (recovery.has_withdrawn_heal_deadline()) {
+    return "no deadline, because recovery is slower than its budgets allow";
+  }
   if (!recovery.has_heal_deadline()) {
     return excluded_count == 0 ? "" : "no deadline for " + excluded;
   }

@@ -19,6 +19,10 @@ constexpr int kProbeThreadCount = kProbeTimeout / kProbeInterval;
 
 }  // namespace
 
+bool has_pending_recovery(const admin::ClusterStatus& status) {
+  return status.recovery().has_heal_deadline() || status.recovery().has_withdrawn_heal_deadline();
+}
+
 std::optional<double> StatusSample::get_deadline_seconds() const {
   if (!status.recovery().has_heal_deadline()) {
     return std::nullopt;
@@ -33,10 +37,9 @@ bool StatusSample::is_idle() const {
 }
 
 bool StatusSample::is_healed() const {
-  return !status.recovery().has_heal_deadline() &&
-         status.volumes().by_copy_count(kCopyCount) +
-                 status.recovery().volumes_blocked_on_space() >=
-             status.volumes().total();
+  return !has_pending_recovery(status) && status.volumes().by_copy_count(kCopyCount) +
+                                                  status.recovery().volumes_blocked_on_space() >=
+                                              status.volumes().total();
 }
 
 bool StatusSample::is_settled() const {

@@ -15,6 +15,9 @@
 
 namespace catena::drill {
 
+// Returns whether a volume awaits recovery that needs neither space nor an operator.
+bool has_pending_recovery(const admin::ClusterStatus& status);
+
 // Times are in seconds since the start of the load.
 struct StatusSample {
   double seconds = 0;

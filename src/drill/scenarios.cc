@@ -143,7 +143,7 @@ Status replace_until(Drill& drill, std::size_t target_count, double fraction,
           const std::uint64_t bytes =
               status.recovery().copied_bytes() - before.recovery().copied_bytes();
           return static_cast<double>(bytes) >= progress * static_cast<double>(target_bytes) ||
-                 (bytes > 0 && !status.recovery().has_heal_deadline());
+                 (bytes > 0 && !has_pending_recovery(status));
         },
         drill.get_options().heal_timeout, "the replacement has progressed");
   };

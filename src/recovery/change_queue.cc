@@ -119,12 +119,20 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
                "in_flight_window_bytes={} blocked_bytes={} belong to no volume",
                in_flight_window_bytes_, blocked_bytes_);
   window_.begin_round(changes_.size() + new_copies_.size(), is_limited_);
+  // New copies could otherwise use up the window while volumes with one copy wait to rejoin.
+  start_queued_changes(Rank::kSecondCopy);
   if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
     admit_new_copies();
   }
+  start_queued_changes(Rank::kScrub);
+  is_limited_ = !has_capacity();
+  return std::exchange(requests_, {});
+}
+
+void ChangeQueue::start_queued_changes(Rank last_rank) {
   for (std::size_t count = 0; count < kMaxRequestsPerCall && has_capacity();) {
     const auto entry = changes_.find_next(std::nullopt);
-    if (!entry) {
+    if (!entry || entry->first.rank > last_rank) {
       break;
     }
     for (const VolumeId id : list_batch(*entry)) {
@@ -134,8 +142,6 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
       }
     }
   }
-  is_limited_ = !has_capacity();
-  return std::exchange(requests_, {});
 }
 
 // Returns the volume of `entry`, and the equally urgent ones that wait to join the same server and

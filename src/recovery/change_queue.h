@@ -45,6 +45,7 @@ class ChangeQueue {
   enum class AdmissionResult : std::uint8_t { kDone, kBlocked, kBusy };
 
   [[nodiscard]] std::vector<VolumeId> list_batch(const VolumeQueue::Entry& entry) const;
+  void start_queued_changes(Rank last_rank);
   void start_queued_change(VolumeId id);
   void unblock_queued_volumes();
   void admit_new_copies();

@@ -201,8 +201,9 @@ void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume, const R
     copy.expected_bytes =
         std::max(volume.get_allocation_bytes(destination), estimator_.estimate_bytes(bytes));
   }
-  const Priority priority = make_priority(zone_, urgency, copy.expected_bytes);
-  if (!is_new && priority.urgency == copy.priority.urgency) {
+  const Priority priority =
+      make_copy_priority(zone_, volume, destination, urgency, copy.expected_bytes);
+  if (!is_new && priority.rank == copy.priority.rank && priority.urgency == copy.priority.urgency) {
     return;
   }
   if (!is_new && copy.grant_id == 0) {
@@ -259,6 +260,11 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   const std::uint64_t new_bytes = subtract_saturating(report.copied_bytes(), grant.copied_bytes);
   grant.copied_bytes += new_bytes;
   copied_bytes_ += is_backfill(key.kind) ? new_bytes : 0;
+  if (is_scrub(key.kind) && !grant.is_periodic) {
+    // Its reports count only the blocks that it repairs, so it is assumed to use its rate.
+    verified_bytes_ += static_cast<std::uint64_t>(static_cast<double>(grant.rate) *
+                                                  to_seconds(zone_.now - grant.report_time));
+  }
   grant.report_time = zone_.now;
   if (report.state() == proto::GrantReport::RUNNING) {
     return;
@@ -436,12 +442,16 @@ void CopyQueue::renew_grants() {
   }
 }
 
-// Runs after every batch of reports, so it must not visit all grants.
+// Runs after every batch of reports, so it must not visit all grants. It precedes the new grants,
+// so it leaves what is released to the waiting copies of a higher rank.
 void CopyQueue::raise_rates_to_preferred() {
+  const Rank waiting_rank = waiting_.empty() ? Rank::kScrub : waiting_.begin()->first.rank;
   for (auto id = throttled_grant_ids_.begin(); id != throttled_grant_ids_.end();) {
     const auto entry = grants_.find(*id);
     if (entry == grants_.end() || entry->second.rate >= entry->second.preferred_rate) {
       id = throttled_grant_ids_.erase(id);
+    } else if (entry->second.rank > waiting_rank) {
+      ++id;
     } else {
       raise_rate(*id++, entry->second, entry->second.preferred_rate);
     }
@@ -498,9 +508,9 @@ void CopyQueue::preempt_grants() {
   next_preemption_time_ = zone_.now + kGrantDuration + kRenewalInterval;
   // Small periodic scrubs recur for ever, so they would keep a large one from finishing.
   const auto is_outranked = [&](const Copy& running, const Copy& waiting) {
-    return waiting.priority.urgency < running.priority.urgency ||
-           (waiting.priority.urgency == running.priority.urgency &&
-            waiting.priority.urgency != kScrubUrgency &&
+    return waiting.priority.rank < running.priority.rank ||
+           (waiting.priority.rank == running.priority.rank &&
+            waiting.priority.rank != Rank::kScrub &&
             waiting.expected_bytes < running.expected_bytes / kPreemptionSizeRatio);
   };
   std::vector<std::uint64_t> long_grant_ids = list_long_grants();
@@ -644,6 +654,7 @@ void CopyQueue::issue_grant(const Key& key, Copy& copy, const Volume& volume, co
   Grant& grant =
       grants_[copy.grant_id] = {.key = key,
                                 .route = route,
+                                .rank = copy.priority.rank,
                                 .is_periodic = is_periodic(key),
                                 .rate = rate,
                                 .preferred_rate = get_preferred_rate(key, copy.expected_bytes),
@@ -760,7 +771,8 @@ void CopyQueue::suspend_grant(std::uint64_t id) {
   cancel_grant(id);
   const Key key = grants_.at(id).key;
   Copy& copy = copies_.at(key);
-  copy.priority = make_priority(zone_, copy.priority.urgency, copy.expected_bytes);
+  copy.priority.virtual_time =
+      make_priority(zone_, copy.priority.urgency, copy.expected_bytes).virtual_time;
   enqueue(key, copy);
 }
 

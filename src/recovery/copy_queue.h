@@ -62,6 +62,8 @@ class CopyQueue {
   // least as urgent as `urgency`.
   [[nodiscard]] std::uint64_t get_backlog_bytes(Urgency urgency) const;
   [[nodiscard]] std::size_t get_scrub_count() const { return scrub_count_; }
+  // Counts the scrubs for which a deletion waits.
+  [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }
 
   // Returns a periodic scrub of a healthy volume that has been due for a whole interval.
   [[nodiscard]] std::optional<Advice> find_overdue_scrub() const;
@@ -87,6 +89,7 @@ class CopyQueue {
   struct Grant {
     Key key;
     Route route;
+    Rank rank = Rank::kFirstCopy;  // When it was issued.
     bool is_periodic = false;
     std::uint64_t rate = 0;
     std::uint64_t preferred_rate = 0;
@@ -170,6 +173,7 @@ class CopyQueue {
   std::size_t scrub_count_ = 0;
   std::uint64_t scrub_rate_ = 0;
   std::uint64_t copied_bytes_ = 0;
+  std::uint64_t verified_bytes_ = 0;
 };
 
 }  // namespace catena::recovery

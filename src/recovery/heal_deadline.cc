@@ -19,6 +19,7 @@ constexpr double kShareWithoutDeadline = 0.1;  // For rebalancing and scrub.
 // The estimate waits for the statuses that follow a change of servers, but not for a quiet zone.
 constexpr Duration kSettleDelay = 1s;
 constexpr Duration kMaxSettleDelay = 5s;
+constexpr Duration kHoldDownEstimateInterval = 5s;
 constexpr std::size_t kVolumesPerUpdate = 2000;
 
 }  // namespace
@@ -88,6 +89,10 @@ void HealDeadline::update() {
     reset();
     return;
   }
+  // What guests write during a hold-down adds to the copies that follow it.
+  is_outdated_ |=
+      estimate_time_ < hold_down_end_ &&
+      zone_.now >= std::min<TimePoint>(estimate_time_ + kHoldDownEstimateInterval, hold_down_end_);
   if (!estimate_ && (is_outdated_ || !deadline_)) {
     outdated_time_ = outdated_time_.value_or(zone_.now);
     if (deadline_ &&
@@ -98,7 +103,8 @@ void HealDeadline::update() {
     is_outdated_ = !deadline_;
     topology_time_ = zone_.now;
     outdated_time_.reset();
-    estimate_ = {.hold_down_end = zone_.now};
+    estimate_time_ = zone_.now;
+    estimate_.emplace(UnplacedCopies(zone_)).hold_down_end = zone_.now;
   }
   if (!estimate_) {
     return;
@@ -135,8 +141,11 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
   const VolumePlan plan = plan_volume(zone_, volume);
   const auto add_copy = [&](std::uint64_t byte_count, ServerIndex destination) {
     const auto bytes = static_cast<double>(byte_count);
-    (destination == kNoServer ? estimate.unplaced_bytes : estimate.inbound_bytes[destination]) +=
-        bytes;
+    if (destination == kNoServer) {
+      estimate.unplaced_copies.add_copy(byte_count, plan.targets);
+    } else {
+      estimate.inbound_bytes[destination] += bytes;
+    }
     estimate.largest_copy_bytes = std::max(estimate.largest_copy_bytes, bytes);
     if (const auto grant = copies_.find_grant(volume.id, destination)) {
       estimate.outbound_bytes[grant->first] += bytes;
@@ -156,6 +165,9 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
   const std::size_t missing_count = kCopyCount - plan.targets.size();
   for (std::size_t count = 0; count < missing_count; ++count) {
     add_copy(volume.used_bytes, kNoServer);
+  }
+  if (zone_.needs_verification(volume)) {
+    add_verification(volume, plan, estimate);
   }
   estimate.change_count += missing_count + (plan.change ? 1 : 0);
   std::size_t maintenance_count = 0;
@@ -179,23 +191,22 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
   }
 }
 
-// Assigns the new copies to the servers in proportion to their headroom. What exceeds the zone's
-// headroom is blocked, and is not part of the deadline.
-void HealDeadline::spread_unplaced_bytes(Estimate& estimate) const {
-  const auto headroom = static_cast<double>(zone_.get_total_headroom());
-  const double bytes = std::min(estimate.unplaced_bytes, headroom + estimate.reclaimable_bytes);
-  for (const Server& server : zone_.get_servers()) {
-    if (server.accepts_new_replicas() && headroom > 0) {
-      estimate.inbound_bytes[server.index] +=
-          bytes * static_cast<double>(server.get_headroom(kNewCopyFloorPercent)) / headroom;
-    }
+// The first full member scrubs, and compares its blocks with those of the next member.
+void HealDeadline::add_verification(const Volume& volume, const VolumePlan& plan,
+                                    Estimate& estimate) {
+  if (plan.members.size() < kMinMemberCount) {
+    return;
   }
+  const auto bytes = static_cast<double>(volume.used_bytes);
+  estimate.inbound_bytes[plan.members[0]->server] += bytes;
+  estimate.outbound_bytes[plan.members[1]->server] += bytes;
+  estimate.largest_copy_bytes = std::max(estimate.largest_copy_bytes, bytes);
 }
 
 // Returns the time at the binding budget.
 double HealDeadline::get_budget_seconds(Estimate& estimate) const {
   const GrantBudgets budgets(zone_);
-  spread_unplaced_bytes(estimate);
+  estimate.unplaced_copies.add_inbound_bytes(estimate.reclaimable_bytes, estimate.inbound_bytes);
   const auto divide = [](double bytes, std::uint64_t rate) {
     return bytes / static_cast<double>(rate);
   };

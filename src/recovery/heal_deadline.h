@@ -8,6 +8,7 @@
 
 #include "recovery/copy_queue.h"
 #include "recovery/hold_down.h"
+#include "recovery/unplaced_copies.h"
 #include "recovery/zone.h"
 
 namespace catena::recovery {
@@ -24,7 +25,8 @@ struct PostponedWork {
 };
 
 // Publishes 30 s + the remaining hold-down + 1.25 x the transfer time at the binding budget. The
-// estimate is made once per change of servers or settings, over several calls to `update`.
+// estimate is made over several calls to `update`: once per change of servers or settings, and
+// repeatedly until the hold-downs have ended.
 class HealDeadline {
  public:
   HealDeadline(const Zone& zone, const HoldDown& hold_down, const CopyQueue& copies,
@@ -49,10 +51,10 @@ class HealDeadline {
 
  private:
   struct Estimate {
+    UnplacedCopies unplaced_copies;
     VolumeId cursor = 0;
     std::vector<double> outbound_bytes;  // By server.
     std::vector<double> inbound_bytes;
-    double unplaced_bytes = 0;  // Of new copies whose destination is not chosen yet.
     double largest_copy_bytes = 0;
     double reclaimable_bytes = 0;
     std::uint64_t change_count = 0;
@@ -62,7 +64,7 @@ class HealDeadline {
 
   [[nodiscard]] bool has_work() const;
   void add_volume(const Volume& volume, Estimate& estimate) const;
-  void spread_unplaced_bytes(Estimate& estimate) const;
+  static void add_verification(const Volume& volume, const VolumePlan& plan, Estimate& estimate);
   [[nodiscard]] double get_budget_seconds(Estimate& estimate) const;
 
   const Zone& zone_;
@@ -71,6 +73,7 @@ class HealDeadline {
   const BlockedVolumes& blocked_volumes_;
 
   std::optional<TimePoint> deadline_;
+  TimePoint estimate_time_;  // When the last estimate began.
   TimePoint hold_down_end_;
   double transfer_seconds_ = 0;                // Of the estimate behind deadline_.
   std::vector<VolumeId> maintenance_volumes_;  // They await a server in maintenance.

@@ -1,6 +1,7 @@
 #include "recovery/priority.h"
 
 #include <algorithm>
+#include <array>
 
 #include "recovery/budget.h"
 
@@ -11,21 +12,38 @@ namespace {
 constexpr double kSizePenaltyFactor = 4;
 // A catch-up shares its budgets with others, so it may take this many times its own duration.
 constexpr double kCatchUpAdvanceFactor = 64;
+constexpr std::array<Rank, kScrubUrgency + 1> kRanksByUrgency{
+    Rank::kFirstCopy, Rank::kSecondCopy, Rank::kThirdCopy, Rank::kMove, Rank::kScrub};
 
 Priority make_shifted_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes,
                                double factor) {
   if (!zone.settings.is_priority_enabled) {
-    return {std::max<Urgency>(urgency, kCopyCount), zone.now};
+    urgency = std::max<Urgency>(urgency, kCopyCount);
+    return {kRanksByUrgency.at(urgency), urgency, zone.now};
   }
   const double seconds =
       static_cast<double>(bytes) / static_cast<double>(get_smallest_budget(zone.settings));
-  return {urgency, zone.now + from_seconds(factor * seconds)};
+  return {kRanksByUrgency.at(urgency), urgency, zone.now + from_seconds(factor * seconds)};
 }
 
 }  // namespace
 
 Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes) {
   return make_shifted_priority(zone, urgency, bytes, kSizePenaltyFactor);
+}
+
+Priority make_copy_priority(const Zone& zone, const Volume& volume, const Replica& destination,
+                            Urgency urgency, std::uint64_t bytes) {
+  Priority priority = make_priority(zone, urgency, bytes);
+  if (priority.rank == Rank::kSecondCopy && volume.copy_count >= kMinMemberCount &&
+      volume.is_moving_for_space()) {
+    priority.rank = Rank::kSpaceRelief;
+  }
+  if ((priority.rank == Rank::kSpaceRelief || priority.rank == Rank::kThirdCopy) &&
+      !volume.is_full(destination) && !destination.is_new()) {
+    priority.rank = Rank::kCatchUp;
+  }
+  return priority;
 }
 
 Priority make_change_priority(const Zone& zone, Urgency urgency, std::uint64_t missed_bytes) {

@@ -16,15 +16,29 @@ namespace catena::recovery {
 using Urgency = std::uint8_t;
 inline constexpr Urgency kScrubUrgency = kCopyCount + 1;
 
-// Orders work by urgency, then by its arrival time plus a penalty in proportion to its size. Small
+// Follows the urgency, except that copies of the two kinds in the middle have ranks of their own.
+enum class Rank : std::uint8_t {
+  kFirstCopy,
+  kSecondCopy,
+  kCatchUp,      // Of a third copy. It is short, and a relief can take minutes.
+  kSpaceRelief,  // See MoveKind::kRelief.
+  kThirdCopy,
+  kMove,
+  kScrub,
+};
+
+// Orders work by rank, then by its arrival time plus a penalty in proportion to its size. Small
 // copies therefore go first, and a large one is passed only for a bounded time.
 struct Priority {
+  Rank rank = Rank::kFirstCopy;
   Urgency urgency = 0;
   TimePoint virtual_time;
 
   auto operator<=>(const Priority&) const = default;
 };
 Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes);
+Priority make_copy_priority(const Zone& zone, const Volume& volume, const Replica& destination,
+                            Urgency urgency, std::uint64_t bytes);
 // For a chain change that a catch-up of `missed_bytes` follows. A larger one goes first, so that
 // its copy overlaps the other changes.
 Priority make_change_priority(const Zone& zone, Urgency urgency, std::uint64_t missed_bytes);

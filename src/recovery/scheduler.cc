@@ -120,7 +120,7 @@ class RecoveryScheduler::Implementation {
   recovery::CopyQueue copies;
   recovery::ChangeQueue changes{zone, placement, hold_down, copies};
   recovery::HealDeadline deadline{zone, hold_down, copies, changes.get_blocked_volumes()};
-  recovery::HealProgress heal_progress{zone, deadline};
+  recovery::HealProgress heal_progress{zone, deadline, copies};
   recovery::MoveTable moves{zone};
   recovery::LoadRelief load_relief{zone, placement, moves};
   absl::btree_set<VolumeId> damaged_volumes;
@@ -453,6 +453,9 @@ std::vector<proto::Grant> RecoveryScheduler::reassign_bandwidth(TimePoint now) {
 
 RecoveryStatus RecoveryScheduler::get_status() const {
   RecoveryStatus status = implementation_->get_heal_status();
+  if (implementation_->heal_progress.is_too_slow(status)) {
+    std::swap(status.heal_deadline, status.withdrawn_heal_deadline);
+  }
   implementation_->copies.add_to_status(status);
   status.spread = implementation_->zone.get_topology().get_status();
   status.awaited_server_count = std::ranges::count_if(

@@ -157,10 +157,11 @@ struct RecoveryStatus {
   std::uint64_t sourceless_volume_count = 0;  // No full copy is reachable.
   std::uint64_t operator_wait_count = 0;      // Other volumes that await an operator's command.
   std::uint64_t awaited_server_count = 0;     // Unreachable, and not being replaced yet.
-  // When every volume will be healthy that is neither blocked nor awaits the operator. It is
-  // recomputed only when servers or settings change or such a wait ends, so it can be missed. Empty
-  // if there is nothing to heal or recovery is paused.
+  // When every volume will be healthy that is neither blocked nor awaits the operator. Empty if
+  // there is nothing to heal, recovery is paused, or the deadline is withdrawn.
   std::optional<TimePoint> heal_deadline;
+  // Takes the place of heal_deadline while the measured rate of recovery would miss it.
+  std::optional<TimePoint> withdrawn_heal_deadline;
 
   std::uint64_t copied_bytes = 0;        // Backfill payload.
   std::uint64_t new_copies_started = 0;  // Includes moves; excludes temporary members.

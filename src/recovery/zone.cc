@@ -431,6 +431,14 @@ void Zone::derive_volume_state(Volume& volume) const {
   }
 }
 
+bool Zone::needs_verification(const Volume& volume) const {
+  const auto old_copy_count = std::ranges::count_if(volume.replicas, [&](const Replica& replica) {
+    return !is_written_off(replica) &&
+           (replica.is_former_copy() || (replica.is_member() && !replica.is_new()));
+  });
+  return !volume.is_verified && std::cmp_greater(old_copy_count, kCopyCount);
+}
+
 // Assumes that the reachable replicas that lack the least are kept, and that the others are new.
 std::uint64_t Zone::sum_uncopied_bytes(const Volume& volume) const {
   absl::InlinedVector<std::uint64_t, kMaxMemberCount> sizes(kCopyCount, volume.used_bytes);
@@ -446,14 +454,8 @@ std::uint64_t Zone::sum_uncopied_bytes(const Volume& volume) const {
     }
   }
   std::ranges::sort(sizes);
-  // Unless a new copy is made, the deletion of a former one waits for a scrub.
-  const auto old_copy_count = std::ranges::count_if(volume.replicas, [&](const Replica& replica) {
-    return !is_written_off(replica) &&
-           (replica.is_former_copy() || (replica.is_member() && !replica.is_new()));
-  });
-  const bool needs_scrub = !volume.is_verified && std::cmp_greater(old_copy_count, kCopyCount);
   return has_source ? std::reduce(sizes.begin(), sizes.begin() + kCopyCount,
-                                  needs_scrub ? volume.used_bytes : 0)
+                                  needs_verification(volume) ? volume.used_bytes : 0)
                     : 0;
 }
 

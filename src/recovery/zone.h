@@ -305,6 +305,8 @@ class Zone {
   [[nodiscard]] bool is_present(const Replica& replica) const {
     return servers_[replica.server].view.is_reachable && !is_destroyed(replica);
   }
+  // Whether the deletion of a former copy will wait for a scrub, unless a new copy is made.
+  [[nodiscard]] bool needs_verification(const Volume& volume) const;
   // Returns the servers of those that still exist.
   [[nodiscard]] std::vector<NodeId> list_preserved_replicas(const Volume& volume) const;
   // Whether `replica` may refuse a new epoch, because it could not record what it has missed.

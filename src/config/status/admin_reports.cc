@@ -153,10 +153,15 @@ void add_recovery(const ZoneView& zone, const RecoveryStatus& source,
   admin::ClusterStatus::Recovery& recovery = *status.mutable_recovery();
   describe_recovery_settings(merge_settings(zone.options, zone.committed.get_cluster()),
                              zone.catalog.get_cluster(), recovery);
+  // Rounded so that clock jitter does not make a fixed deadline appear to move.
+  const auto to_unix_seconds = [&](TimePoint time) {
+    return std::round(status.time() + to_seconds(time - zone.get_time()));
+  };
   if (source.heal_deadline) {
-    // Rounded so that clock jitter does not make a fixed deadline appear to move.
-    recovery.set_heal_deadline(
-        std::round(status.time() + to_seconds(*source.heal_deadline - zone.get_time())));
+    recovery.set_heal_deadline(to_unix_seconds(*source.heal_deadline));
+  }
+  if (source.withdrawn_heal_deadline) {
+    recovery.set_withdrawn_heal_deadline(to_unix_seconds(*source.withdrawn_heal_deadline));
   }
   recovery.set_correlated_fault(source.is_correlated_fault);
   recovery.set_remaining_bytes(source.remaining_bytes);

@@ -57,7 +57,7 @@ std::string describe_copy_start(const ZoneView& zone, TimePoint replacement_time
     return {};
   }
   const RecoveryStatus status = zone.scheduler.get_status();
-  if (!status.heal_deadline && status.operator_wait_count != 0) {
+  if (!status.heal_deadline && !status.withdrawn_heal_deadline && status.operator_wait_count != 0) {
     return {};
   }
   const std::uint64_t count = status.volume_counts_by_copies[1];

@@ -119,6 +119,15 @@ void FlowSimulation::stop_servers(std::span<const std::size_t> indexes) {
 
 void FlowSimulation::start_servers(std::span<const std::size_t> indexes) {
   for (const std::size_t index : indexes) {
+    // The leader withdraws an order for a former copy that has waited for its server.
+    for (const VolumeId id : server_volumes_[index]) {
+      Volume& volume = volumes_[id - 1];
+      if (Replica* replica = find_replica(volume, index);
+          replica != nullptr && replica->is_deleting && !replica->is_new && !volume.is_deleted) {
+        replica->is_deleting = false;
+        publish_record(volume);
+      }
+    }
     servers_[index].is_reachable = true;
     register_server(index);
   }

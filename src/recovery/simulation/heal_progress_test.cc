@@ -20,11 +20,52 @@ TEST(HealProgressTest, SlowChainChangesAreReportedBeforeTheDeadline) {
   simulation.run_for(90s);
   simulation.start_servers(servers);
   ASSERT_TRUE(wait_for_delay(simulation, 15s));
-  EXPECT_GT(simulation.get_scheduler().get_status().heal_deadline, simulation.get_time() + 15s);
+  const RecoveryStatus status = simulation.get_scheduler().get_status();
+  EXPECT_FALSE(status.heal_deadline);
+  EXPECT_GT(status.withdrawn_heal_deadline, simulation.get_time() + 15s);
   EXPECT_THAT(simulation.get_scheduler().find_heal_delay().value_or(Advice()).reason,
               testing::HasSubstr(format_node_id(simulation.get_server(servers.front()).id) + " "));
   ASSERT_TRUE(simulation.run_until_healthy(10min));
   EXPECT_FALSE(simulation.get_scheduler().find_heal_delay());
+}
+
+TEST(HealProgressTest, DeadlineIncludesWhatGuestsWriteDuringTheHoldDown) {
+  FlowSimulation simulation({.usage = 0.2, .settings = {.server_bandwidth = kMiB}});
+  simulation.stop_servers(std::vector{simulation.list_members(1).front()});
+  simulation.run_for(10s);
+  simulation.set_growth_rate(1, 0.5 * kMiB);
+  simulation.run_for(RecoverySettings().replace_delay - 10s);
+  simulation.set_growth_rate(1, 0);
+  simulation.run_for(1s);
+  const TimePoint deadline = simulation.get_scheduler().get_status().heal_deadline.value();
+  EXPECT_TRUE(simulation.run_until_healthy(deadline - simulation.get_time()));
+}
+
+// Expects that the deadline which stands after the statuses have arrived is kept and met.
+void expect_heal_by_deadline(FlowSimulation& simulation) {
+  simulation.run_for(3s);
+  const auto get_status = [&] { return simulation.get_scheduler().get_status(); };
+  const TimePoint deadline = get_status().heal_deadline.value();
+  EXPECT_TRUE(simulation.run_until([&] { return !get_status().heal_deadline; },
+                                   deadline - simulation.get_time()));
+  EXPECT_EQ(get_status().healthy_volume_count, get_status().volume_count);
+}
+
+TEST(HealProgressTest, DeadlineIncludesTheVerificationOfFormerCopies) {
+  FlowSimulation simulation(
+      {.volume_count = 60, .usage = 0.3, .settings = {.server_bandwidth = kMiB}});
+  const auto servers = simulation.choose_servers(1);
+  simulation.stop_servers(servers);
+  simulation.run_for(1h);
+  simulation.start_servers(servers);
+  expect_heal_by_deadline(simulation);
+}
+
+TEST(HealProgressTest, DeadlineAllowsForTheOnlyRackThatTakesTheNewCopies) {
+  FlowSimulation simulation(
+      {.server_count = 6, .rack_count = 3, .usage = 0.4, .settings = {.server_bandwidth = kMiB}});
+  simulation.remove_servers(simulation.choose_servers(1));
+  expect_heal_by_deadline(simulation);
 }
 
 TEST(HealProgressTest, HoldDownsAndRecoveryAtTheBudgetAreNotReported) {

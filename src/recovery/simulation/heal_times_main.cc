@@ -64,6 +64,7 @@ void run_scenario(const Scenario& scenario, FlowOptions options) {
   TimePoint deadline = start_time;
   TimePoint last_progress_time = start_time;
   TimePoint single_copy_time = start_time;
+  TimePoint degraded_time = start_time;
   RecoveryStatus status;
   simulation.run_until(
       [&] {
@@ -77,6 +78,8 @@ void run_scenario(const Scenario& scenario, FlowOptions options) {
         single_copy_time = status.volume_counts_by_copies[1] > 0 ? now : single_copy_time;
         if (status.healthy_volume_count != healthy_count || status.copied_bytes != copied_bytes) {
           last_progress_time = now;
+          // Volumes that are only being moved keep three copies.
+          degraded_time = status.volume_counts_by_copies[2] > 0 ? now : degraded_time;
         }
         return status.healthy_volume_count == status.volume_count ||
                now > last_progress_time + 15min;
@@ -86,7 +89,7 @@ void run_scenario(const Scenario& scenario, FlowOptions options) {
   fmt::print("| {} | {} | {} | {} | {} | {} | {} | {} | {:.1f}% | {:.1f} ms |\n", scenario.name,
              format_size(measurements.copied_bytes), measurements.new_copy_count,
              format_seconds(single_copy_time - start_time),
-             format_seconds(last_progress_time - start_time), format_seconds(deadline - start_time),
+             format_seconds(degraded_time - start_time), format_seconds(deadline - start_time),
              status.blocked_volume_count, status.volume_counts_by_copies[0],
              100 * measurements.highest_budget_fraction,
              1000 * to_seconds(measurements.longest_schedule_time));

@@ -7,7 +7,7 @@
 namespace catena::recovery {
 namespace {
 
-TEST(KnownIssuesTest, SlowChainChangesMissTheHealDeadline) {
+TEST(KnownIssuesTest, HealDeadlineIsPublishedBeforeSlowChainChangesShow) {
   FlowSimulation simulation({.change_latency = 1min});
   const auto servers = simulation.choose_servers(9);
   simulation.stop_servers(servers);

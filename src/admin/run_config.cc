@@ -115,15 +115,15 @@ struct AdminBackend {
 
   [[nodiscard]] AdminOutcome answer_stale_query(const admin::Request& request) const {
     const NodeId leader = service.get_leader();
-    // A monitor needs the status most when no replica can check its token.
-    const bool may_be_revoked = !request.token_sha256().empty() && !request.has_get_status() &&
-                                loop.get_time() > store.get_sync_time() + kMaxTokenAge;
-    AdminOutcome outcome{
-        may_be_revoked
-            ? make_error(ErrorCode::kUnavailable,
-                         "{} may have missed a revocation, so it needs the admin token", config.id)
-            : service.answer_stale_query(request),
-        get_leader_address(config, leader)};
+    const bool may_be_revoked =
+        !request.token_sha256().empty() && loop.get_time() > store.get_sync_time() + kMaxTokenAge;
+    AdminOutcome outcome{may_be_revoked
+                             ? make_error(ErrorCode::kUnavailable,
+                                          "{} has seen no recent commit in etcd and may have "
+                                          "missed a revocation, so it needs the admin token",
+                                          config.id)
+                             : service.answer_stale_query(request),
+                         get_leader_address(config, leader)};
     if (is_retryable(outcome.result)) {
       outcome.result.error().message += monitor.describe_problems();
       return outcome;

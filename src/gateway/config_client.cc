@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "wire/codec.h"
+#include "wire/revocation_log.h"
 
 namespace catena {
 namespace {
@@ -317,8 +318,10 @@ void ConfigClient::apply_update(const proto::GatewayUpdate& update) {
   if (credentials.base_revision() == 0 || credentials.base_revision() == credentials_revision_) {
     credentials_revision_ = credentials.revision();
     handler_.handle_credentials(credentials);
-  } else {
-    schedule_request();  // It names the revision from which the change is needed.
+  }
+  // The request confirms the change, or names the revision from which it is needed.
+  if (credentials.base_revision() != 0) {
+    schedule_request();
   }
 }
 
@@ -346,6 +349,9 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
     if (reply.has_first_volume_age_ns()) {
       handler_.handle_first_volume_age(Duration(reply.first_volume_age_ns()) +
                                        (now - request_time_));
+    }
+    if (reply.is_leadership_recent() && reply.credentials().revision() <= credentials_revision_) {
+      credential_lease_end_ = request_time_ + kCredentialLeaseDuration;
     }
     const bool is_current = leader_ == replica_ && !reply.is_leadership_unconfirmed();
     for (const proto::Volume& volume : reply.volumes()) {

@@ -56,6 +56,8 @@ class ConfigClient {
   // confirmed its leadership counts as one.
   void look_up_volume(const std::string& name, const std::string& tenant, Duration timeout,
                       LookupCallback callback);
+  // See kCredentialLeaseDuration.
+  [[nodiscard]] TimePoint get_credential_lease_end() const { return credential_lease_end_; }
   // An empty `tenant` lists the volumes of all tenants.
   void list_volumes(const std::string& tenant, Duration timeout, ListCallback callback);
 
@@ -149,6 +151,7 @@ class ConfigClient {
   TimePoint next_probe_time_;
   std::uint64_t subscription_id_ = 0;
   std::uint64_t credentials_revision_ = 0;
+  TimePoint credential_lease_end_ = TimePoint::min();
   TimePoint next_guest_report_time_;
   Duration activity_interval_{};
   ZoneSharing sharing_{[this] { schedule_request(); }};

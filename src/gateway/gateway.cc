@@ -584,6 +584,7 @@ void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange&
     return;
   }
   if (message.revocations().empty()) {
+    ++context_.revocation_query_count;
     proto::RevocationExchange request;
     request.set_revision(known_revision);
     send_protobuf(context_.transport, server, Lane::kData, MessageType::kRevocationExchange,

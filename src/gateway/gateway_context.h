@@ -40,6 +40,7 @@ struct GatewayContext {
   ProcessMonitor processes{loop, client_store};
   GatewayStatistics statistics;
   absl::flat_hash_set<VolumeClient*> volumes;
+  std::uint64_t revocation_query_count = 0;  // To servers that have announced an unknown one.
   Format zone_format = client_store.load_zone_format();
 
   [[nodiscard]] bool is_format_3_enabled() const { return zone_format >= Format::k3; }

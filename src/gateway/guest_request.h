@@ -54,6 +54,7 @@ struct GuestRequest {
   bool is_probe = false;        // The gateway's own request, which has no attachment.
   bool is_acquisition = false;  // Writes nothing, and completes once the client may write.
   bool is_prepaid = false;      // The rate limits have been charged for it already.
+  bool has_credential = false;  // It is from a tenant's client. See kCredentialLeaseDuration.
   std::uint64_t prepayment_bytes =
       0;  // Still to be charged for a later request, before this starts.
   // A guest's request that is sent as several counts once, with the `extra_bytes` of the others,

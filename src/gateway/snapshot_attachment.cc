@@ -15,6 +15,7 @@ SnapshotAttachment::SnapshotAttachment(ParentReaders& parents, VolumeClient& vol
                 const Interval range = request.remaining_range;
                 request.is_prepaid = std::exchange(prepaid_bytes_, 0) >= range.end - range.begin;
                 request.is_metered = request.kind == RequestKind::kRead;
+                request.has_credential = credential_ != nullptr;
                 volume.submit_internal_request(std::move(request));
               }),
       volume_spec_callback_(std::make_shared<Callback>([this] { update_spec(); })) {

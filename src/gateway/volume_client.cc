@@ -8,6 +8,7 @@
 #include "gateway/connection_keeper.h"
 #include "gateway/volume_attachment.h"
 #include "wire/codec.h"
+#include "wire/revocation_log.h"
 #include "wire/writer_description.h"
 
 namespace catena {
@@ -438,6 +439,7 @@ void VolumeClient::submit_request(GuestRequest request) {
   request.arrival_time = context_.loop.get_time();
   request.transfer_size = get_transfer_size(request.kind, request.remaining_range);
   ClientSession& session = request.attachment->get_session();
+  request.has_credential = !session.record.identity().credential().empty();
   if (request.is_write() && !request.is_acquisition && status == IoStatus::kOk) {
     request.is_first_write = request.attachment->count_write();
     session.handle_submitted_write();
@@ -477,6 +479,28 @@ void VolumeClient::confirm_read_only() {
   probe_chain(read_only_callback_);
 }
 
+bool VolumeClient::check_credential_lease(const GuestRequest& request) {
+  const bool is_covered =
+      !request.has_credential ||
+      request.arrival_time <= std::max(credential_lease_end_, config_.get_credential_lease_end());
+  needs_credential_lease_ |= !is_covered;
+  return is_covered;
+}
+
+// A server announces its revocations before it answers the probe. If the gateway has had to ask for
+// them, they arrive before the answer to the next probe.
+void VolumeClient::renew_credential_lease() {
+  credential_callback_ = std::make_shared<Callback>(
+      [this, start_time = context_.loop.get_time(), count = context_.revocation_query_count] {
+        credential_callback_ = nullptr;
+        if (count == context_.revocation_query_count) {
+          credential_lease_end_ = start_time + kCredentialLeaseDuration;
+        }
+      });
+  count_probe("gateway.credential_lease_from_chain");
+  probe_chain(credential_callback_);
+}
+
 bool VolumeClient::can_transfer_promptly(std::uint64_t byte_count) const {
   const std::uint64_t limit = get_spec().bandwidth_limit();
   return !rate_timer_.is_running() &&
@@ -505,6 +529,9 @@ void VolumeClient::dispatch_requests() {
     idle_turn_count = dispatch_internal_request() || has_sent ? 0 : idle_turn_count + 1;
     is_write = !is_write;
     is_write_next_ = rate_timer_.is_running() ? is_write_next_ : is_write;
+  }
+  if (std::exchange(needs_credential_lease_, false) && credential_callback_ == nullptr) {
+    renew_credential_lease();
   }
   if (!has_unanswered_message()) {
     return;
@@ -562,7 +589,8 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
   if (request != waiting.end() && !window.can_admit(*request)) {
     request = find_overtaking_request(waiting);
   }
-  if (request == waiting.end() || !window.can_admit(*request)) {
+  if (request == waiting.end() || !window.can_admit(*request) ||
+      !check_credential_lease(*request)) {
     return false;
   }
   const TimePoint now = context_.loop.get_time();

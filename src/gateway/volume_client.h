@@ -110,6 +110,9 @@ class VolumeClient final : private ClientSession::Handler {
   void start_probe();
   // Fails the waiting writes if the volume is still read-only once its chain has answered.
   void confirm_read_only();
+  // Returns whether `request` may start. Otherwise dispatch_requests renews the lease.
+  bool check_credential_lease(const GuestRequest& request);
+  void renew_credential_lease();
   void cancel_requests(GuestRequestList& waiting, IoStatus status);
   // Fails the clients that may have seen a state which a rollback in `record` has discarded.
   void check_rollbacks(const proto::Volume& record);
@@ -196,6 +199,10 @@ class VolumeClient final : private ClientSession::Handler {
   bool is_probing_ = false;
   std::shared_ptr<Callback> read_only_callback_;  // Set while confirm_read_only awaits a probe.
   Timer read_only_timer_{context_.loop};          // Limits the rate of those probes.
+
+  TimePoint credential_lease_end_ = TimePoint::min();  // From the chain's last answer to a probe.
+  bool needs_credential_lease_ = false;
+  std::shared_ptr<Callback> credential_callback_;  // Set while that lease awaits a probe.
 
   RateLimiter rate_limiter_;
   Timer rate_timer_;

@@ -302,10 +302,10 @@ void run_authorized_request(const MetadataState& committed, bool is_store_curren
   const admin::TokenInfo* token = find_token(committed.get_tokens(), request.token_sha256());
   const Result<Request> authorized =
       token == nullptr ? make_error(ErrorCode::kPermissionDenied, "the token is unknown or revoked")
-      : !is_store_current && !request.has_get_status()
-          ? make_error(ErrorCode::kUnavailable,
-                       "the config store may be outdated, so it needs the admin token")
-          : authorize_request(committed, *token, request);
+      : !is_store_current ? make_error(ErrorCode::kUnavailable,
+                                       "the config store may be outdated and lack a revocation, so "
+                                       "it needs the admin token")
+                          : authorize_request(committed, *token, request);
   if (!authorized) {
     callback(std::unexpected(authorized.error()));
   } else if (token->tenant().empty()) {

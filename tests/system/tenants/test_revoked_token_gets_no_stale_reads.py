@@ -21,3 +21,20 @@ def test_replica_without_etcd_answers_only_the_admin_token(cluster):
 
     assert wait_until(lambda: get_status_code(tenant_api) in (307, 503), IO_TIMEOUT)
     assert get_status_code(operator_api) == 200
+
+
+def test_replica_without_etcd_refuses_the_status_to_a_token_for_all_tenants(cluster):
+    directory = cluster.directory / "monitor"
+    cluster.run_command("token", "create", "monitor", "--all-tenants", "--read-only",
+                        "--dir", directory)
+    api = AdminApi(cluster)
+    address = api.get_address(is_leader=False)
+    api.token = (directory / "api.token").read_text().strip()
+
+    def get_status_code():
+        return api.send("GET", "/v1/status", address=address, headers=STALE_HEADERS).status
+
+    require_condition(wait_until(lambda: get_status_code() == 200, IO_TIMEOUT),
+                      "the follower refuses the valid token")
+    cluster.kill(*cluster.get_node_ids("etcd"))
+    assert wait_until(lambda: get_status_code() in (307, 503), IO_TIMEOUT)

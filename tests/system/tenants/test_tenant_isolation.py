@@ -28,6 +28,10 @@ def start_tls_vm(cluster, name):
     return machine
 
 
+def list_problem_kinds(cluster):
+    return [problem["kind"] for problem in cluster.run_json("status")["problems"]]
+
+
 def wait_for_denial(machine):
     return wait_until(lambda: not machine.try_write("b", HELD_REQUEST_TIMEOUT), IO_TIMEOUT / 2)
 
@@ -112,7 +116,6 @@ def test_revocation_succeeds_only_once_it_is_in_force(cluster):
     assert wait_for_denial(machine)
 
 
-@pytest.mark.open_bug
 def test_revocation_succeeds_while_a_gateway_and_a_server_are_down(cluster):
     create_tls_volume(cluster, "revoked")
     cluster.wait_for_health()
@@ -120,7 +123,6 @@ def test_revocation_succeeds_while_a_gateway_and_a_server_are_down(cluster):
     assert cluster.try_command("credential", "revoke", "revoked", "--force")
 
 
-@pytest.mark.open_bug
 def test_no_write_passes_when_a_gateway_returns_after_a_revocation(cluster):
     """The gateway's requests reach the servers before their revocation reaches it. Dropping only
     the segments with data that it receives prolongs that moment."""
@@ -134,6 +136,9 @@ def test_no_write_passes_when_a_gateway_returns_after_a_revocation(cluster):
     cluster.run_command("credential", "revoke", "revoked", "--force")
     machine.start_write("x")
     assert not wait_until(lambda: reader.read_data(0) == make_block("x"), 5)
+    end_partition()
+    assert wait_until(lambda: "credential_revoked" in list_problem_kinds(cluster), IO_TIMEOUT)
+    assert reader.read_data(0) == make_block("a")
 
 
 def test_revocation_succeeds_while_a_gateway_or_a_server_is_down(cluster):

@@ -22,8 +22,11 @@ inventory after all, ports moved. They are now read from the generated files, an
 An `init` of 0.2.0 recorded a retirement only by deleting the server's generated files, so the id was reused after the upgrade. Such
 an entry now counts as retired.
 
-**Open.** If no `init` runs between a retirement and an addition, the server keeps its id and stays removed until `server add`. The inventory,
-`nodes.toml` and the cluster are then the same as for a removed server that will be readmitted with its data, and which must keep its id. A refusal
-would block key rotations for good, because `servers = N` cannot omit a server other than the last. The case `no_init` in `test_init_again.py` is expected to fail.
+**A server that replaced a removed one without an `init` in between** kept the id and stayed removed. The inventory, `nodes.toml` and the cluster are then the same as for a removed
+server that will be readmitted with its data, so `init` cannot choose. A refusal had been rejected, because `servers = N` could omit only a host's last server, and so it would have
+blocked key rotations for good. That was the real obstacle. `init` now asks the cluster in every run and refuses until each removed server is retired or readmitted, and a lowered `N` drops the
+removed server instead of the newest one. Admitting a removed id that starts on a blank disk was rejected: a retired machine that is wiped and boots once more would get replicas.
+
+**Cost.** A repeated `init` takes 3 s longer while the cluster is down, and cannot make that check then.
 
 **Tests.** `test_init_again.py`, and three cases in `deployment_test.cc`.

@@ -52,8 +52,7 @@ std::string describe_next_action(const Rotation& rotation) {
 }
 
 Status apply_inventory(const std::filesystem::path& inventory_file,
-                       const std::filesystem::path& directory,
-                       const DeploymentOptions& options = {}) {
+                       const std::filesystem::path& directory, DeploymentOptions options = {}) {
   CATENA_ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(inventory_file));
   if (LocalCluster::open(directory)) {
     return make_error(ErrorCode::kFailedPrecondition, "'{}' holds a cluster of `catena dev up`",
@@ -62,6 +61,12 @@ Status apply_inventory(const std::filesystem::path& inventory_file,
   FileDescriptor lock;
   if (!options.is_dry_run) {
     CATENA_ASSIGN_OR_RETURN(lock, wait_for_directory_lock(directory));
+  }
+  options.removed_servers = list_removed_servers(directory / kClusterFileName);
+  if (!options.removed_servers && exists(directory / kClusterFileName)) {
+    fmt::print(stderr,
+               "note: the cluster does not answer, so a removed server that is still in the "
+               "inventory keeps its id\n");
   }
   CATENA_ASSIGN_OR_RETURN(const std::vector<NodeChange> changes,
                           write_deployment(inventory, directory, options));

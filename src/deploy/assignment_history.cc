@@ -11,19 +11,49 @@
 
 namespace catena {
 
-Result<bool> is_server_removed(const std::filesystem::path& cluster_file, NodeId server) {
+RemovedServers list_removed_servers(const std::filesystem::path& cluster_file) {
+  // `init` also runs before the first start, and to replace a config host during an outage.
+  constexpr Duration kQueryTimeout = 3s;
   CATENA_ASSIGN_OR_RETURN(const ClusterConfig cluster, load_cluster_config(cluster_file));
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
   admin::Request request;
   request.mutable_list_servers();
-  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
-  return std::ranges::any_of(response.server_list().servers(), [&](const admin::ServerInfo& info) {
-    return info.id() == format_node_id(server) && info.mode() == "removed";
-  });
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request, kQueryTimeout));
+  std::set<NodeId> servers;
+  for (const admin::ServerInfo& info : response.server_list().servers()) {
+    if (info.mode() == "removed") {
+      CATENA_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(info.id()));
+      servers.insert(id);
+    }
+  }
+  return servers;
 }
 
-Status restore_retired_nodes(const Inventory& inventory, const std::filesystem::path& cluster_file,
-                             const RemovalQuery& is_removed,
+void retire_removed_servers(const Inventory& inventory, const std::set<NodeId>& removed,
+                            std::vector<NodeAssignment>& assignments) {
+  std::vector<NodeAssignment*> retired;
+  for (NodeAssignment& node : assignments) {
+    if (removed.contains(node.id) && !std::exchange(node.is_retired, true)) {
+      retired.push_back(&node);
+    }
+  }
+  for (NodeAssignment* node : retired) {
+    const auto host = std::ranges::find(inventory.hosts, node->host_name, &Host::name);
+    if (host == inventory.hosts.end() || node->slot.starts_with('/')) {
+      continue;
+    }
+    const std::vector<std::string> slots = list_server_slots(*host);
+    const auto surplus = std::ranges::find_if(assignments, [&](const NodeAssignment& entry) {
+      return entry.host_name == host->name && entry.slot.starts_with("server ") &&
+             !entry.is_retired && std::ranges::count(slots, entry.slot) == 0;
+    });
+    if (surplus != assignments.end() && std::ranges::count(slots, node->slot) != 0) {
+      std::swap(surplus->slot, node->slot);
+    }
+  }
+}
+
+Status restore_retired_nodes(const Inventory& inventory, const RemovedServers& removed,
                              std::vector<NodeAssignment>& assignments) {
   std::vector<NodeAssignment> planned = assignments;
   CATENA_RETURN_IF_ERROR(plan_nodes(inventory, planned));
@@ -37,16 +67,14 @@ Status restore_retired_nodes(const Inventory& inventory, const std::filesystem::
     if (!is_new || previous == newest_first.end() || !previous->is_retired) {
       continue;
     }
-    const Result<bool> is_id_removed =
-        get_role(node.id) == Role::kStorage ? is_removed(cluster_file, previous->id) : false;
-    if (!is_id_removed) {
-      return make_error(is_id_removed.error().code,
+    if (get_role(node.id) == Role::kStorage && !removed) {
+      return make_error(removed.error().code,
                         "'{}' of host '{}' was {} before, and the cluster cannot say whether that "
                         "server was removed: {}; if it was not, delete its {} in nodes.toml",
-                        node.slot, node.host_name, previous->id, is_id_removed.error().message,
+                        node.slot, node.host_name, previous->id, removed.error().message,
                         previous->port_number == 0 ? "entry" : "`retired = true`");
     }
-    previous->is_retired = *is_id_removed;
+    previous->is_retired = removed && removed->contains(previous->id);
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "base/error.h"
@@ -10,14 +11,18 @@
 // Keeps the ids and ports of running nodes where nodes.toml alone does not determine them.
 namespace catena {
 
-using RemovalQuery = std::function<Result<bool>(const std::filesystem::path&, NodeId)>;
+using RemovedServers = Result<std::set<NodeId>>;
 
-// Asks the cluster of `cluster_file` whether `catena server remove` was run for `server`.
-Result<bool> is_server_removed(const std::filesystem::path& cluster_file, NodeId server);
+// Asks the cluster of `cluster_file` for which servers `catena server remove` was run.
+RemovedServers list_removed_servers(const std::filesystem::path& cluster_file);
+
+// Retires the servers of `removed`, so that each slot that remains in `inventory` gets a new id.
+// If `servers` of a host has been lowered, the servers above that number take the free slots.
+void retire_removed_servers(const Inventory& inventory, const std::set<NodeId>& removed,
+                            std::vector<NodeAssignment>& assignments);
 
 // Gives a retired slot that is in `inventory` again its last id, unless that is a removed server.
-Status restore_retired_nodes(const Inventory& inventory, const std::filesystem::path& cluster_file,
-                             const RemovalQuery& is_removed,
+Status restore_retired_nodes(const Inventory& inventory, const RemovedServers& removed,
                              std::vector<NodeAssignment>& assignments);
 
 // Marks the servers that version 0.2.0 has retired, which it did only by deleting their files.

@@ -186,8 +186,9 @@ Result<std::vector<NodeChange>> write_deployment(const Inventory& inventory,
   restore_port_numbers(get_node_file, assignments);
   CATENA_RETURN_IF_ERROR(change_devices(inventory, options.device_changes, assignments));
   const std::vector<NodeAssignment> recorded_assignments = assignments;
-  CATENA_RETURN_IF_ERROR(restore_retired_nodes(inventory, directory / kClusterFileName,
-                                               options.is_removed, assignments));
+  const std::set<NodeId> removed = options.removed_servers.value_or(std::set<NodeId>());
+  retire_removed_servers(inventory, removed, assignments);
+  CATENA_RETURN_IF_ERROR(restore_retired_nodes(inventory, options.removed_servers, assignments));
   const std::vector<NodeAssignment> old_assignments = assignments;
   CATENA_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, plan_nodes(inventory, assignments));
   for (PlannedNode& node : nodes) {
@@ -199,7 +200,7 @@ Result<std::vector<NodeChange>> write_deployment(const Inventory& inventory,
   if (options.is_dry_run) {
     return changes;
   }
-  CATENA_RETURN_IF_ERROR(check_removals(changes, options.removals));
+  CATENA_RETURN_IF_ERROR(check_removals(changes, options.removals, removed));
 
   CATENA_ASSIGN_OR_RETURN(const ClusterSecrets secrets,
                           prepare_secrets(directory, options.rotation));

@@ -22,7 +22,7 @@ struct DeploymentOptions {
   std::vector<std::string> removals;
   std::vector<std::string> device_changes;  // Each is NODE_ID=PATH. The server keeps its id.
   bool is_dry_run = false;
-  RemovalQuery is_removed = is_server_removed;
+  RemovedServers removed_servers;  // An error if the cluster has not answered.
 };
 
 // Writes the configuration and credentials of `inventory` to `directory`:

@@ -56,8 +56,7 @@ class DeploymentTest : public testing::Test {
 
   TemporaryDirectory directory_;
   Inventory inventory_ = make_inventory();
-  DeploymentOptions options_{
-      .is_removed = [](const auto& /*cluster_file*/, NodeId /*server*/) { return true; }};
+  DeploymentOptions options_;
 };
 
 TEST_F(DeploymentTest, NodesOfOneHostGetDistinctAddresses) {
@@ -108,6 +107,7 @@ TEST_F(DeploymentTest, IdsFollowDevicesAndAreNotReused) {
 
 TEST_F(DeploymentTest, ServerKeepsItsPortAndARetiredSlotGetsANewId) {
   options_.removals = {"storage-4"};
+  options_.removed_servers = std::set{make_node_id(Role::kStorage, 4)};
   inventory_.hosts[3].devices = {"/dev/y"};
   ASSERT_EQ(apply_inventory(), "");
   inventory_.hosts[3].devices = {"/dev/z", "/dev/y", "/dev/x"};

@@ -73,12 +73,21 @@ std::vector<NodeChange> list_node_changes(
 }
 
 Status check_removals(const std::vector<NodeChange>& changes,
-                      const std::vector<std::string>& removals) {
+                      const std::vector<std::string>& removals,
+                      const std::set<NodeId>& removed_servers) {
   std::vector<const NodeChange*> refused;
   for (const NodeChange& change : changes) {
     if (change.kind == NodeChange::Kind::kRemove &&
         std::ranges::count(removals, format_node_id(change.id)) == 0 &&
         std::ranges::count(removals, change.host_name) == 0) {
+      if (removed_servers.contains(change.id)) {
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "{0} on {1} was removed from the cluster, so nothing was written; pass `--remove {0}` "
+            "to `catena init` to retire it, and a server that the inventory has in its place gets "
+            "a new id, or readmit it with `catena server add {0}`",
+            change.id, change.host_name);
+      }
       refused.push_back(&change);
     }
   }

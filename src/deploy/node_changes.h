@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,7 +30,8 @@ std::vector<NodeChange> list_node_changes(
 
 // Fails unless `removals` has the id or the host of each node that `changes` removes.
 Status check_removals(const std::vector<NodeChange>& changes,
-                      const std::vector<std::string>& removals);
+                      const std::vector<std::string>& removals,
+                      const std::set<NodeId>& removed_servers);
 
 // Applies each NODE_ID=PATH of `device_changes`, so that the server keeps its id and its ports.
 Status change_devices(const Inventory& inventory, const std::vector<std::string>& device_changes,

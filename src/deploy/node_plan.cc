@@ -47,16 +47,6 @@ Status apply_setting(NodeConfig& config, const std::string& key, const std::stri
   return {};
 }
 
-std::vector<std::string> list_server_slots(const Host& host) {
-  std::vector<std::string> slots;
-  slots.reserve(host.server_count + host.devices.size());
-  for (std::uint32_t index = 0; index < host.server_count; ++index) {
-    slots.push_back(fmt::format("server {}", index + 1));
-  }
-  slots.insert(slots.end(), host.devices.begin(), host.devices.end());
-  return slots;
-}
-
 bool is_moved_replica(const Inventory& inventory, const NodeAssignment& assignment) {
   return get_role(assignment.id) == Role::kConfig &&
          std::ranges::none_of(inventory.hosts, [&assignment](const Host& host) {
@@ -243,6 +233,16 @@ class NodePlanner {
 };
 
 }  // namespace
+
+std::vector<std::string> list_server_slots(const Host& host) {
+  std::vector<std::string> slots;
+  slots.reserve(host.server_count + host.devices.size());
+  for (std::uint32_t index = 0; index < host.server_count; ++index) {
+    slots.push_back(fmt::format("server {}", index + 1));
+  }
+  slots.insert(slots.end(), host.devices.begin(), host.devices.end());
+  return slots;
+}
 
 Result<std::vector<PlannedNode>> plan_nodes(const Inventory& inventory,
                                             std::vector<NodeAssignment>& assignments) {

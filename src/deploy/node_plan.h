@@ -32,4 +32,7 @@ struct PlannedNode {
 Result<std::vector<PlannedNode>> plan_nodes(const Inventory& inventory,
                                             std::vector<NodeAssignment>& assignments);
 
+// Returns the NodeAssignment::slot of each storage server of `host`.
+std::vector<std::string> list_server_slots(const Host& host);
+
 }  // namespace catena

@@ -119,7 +119,6 @@ def test_server_added_after_retirement_gets_new_id(deployment, host):
 
 
 @pytest.mark.parametrize("does_init_run", [True, False], ids=["version_0_2_0", "no_init"])
-@pytest.mark.open_bug("no_init")
 def test_server_added_after_unrecorded_retirement_gets_new_id(deployment, does_init_run):
     """Version 0.2.0 keeps a retired server in nodes.toml like any other."""
     deployment.set_host("a", "config = true\nservers = 1")
@@ -132,6 +131,24 @@ def test_server_added_after_unrecorded_retirement_gets_new_id(deployment, does_i
         convert_to_version_0_2_0(deployment.cluster.directory)
     deployment.set_host("a", "config = true\nservers = 2")
     assert deployment.list_servers("a") == ["storage-1", "storage-5"]
+
+
+def test_removed_server_is_retired_instead_of_the_newest_one_of_its_host(deployment):
+    cluster = deployment.cluster
+    deployment.set_host("a", "config = true\nservers = 1")
+    deployment.set_host("a", "config = true\nservers = 2")
+    deployment.start_hosts(server_count=4)
+    deployment.retire_server("a", "storage-1")
+    node_file = cluster.directory / "hosts/a/storage-4/node.toml"
+    expected_text = node_file.read_text()
+
+    result = cluster.run_process("init", cluster.directory / "inventory.toml",
+                                 "--dir", cluster.directory)
+    assert result.returncode == 1 and "`--remove storage-1`" in result.stderr
+    deployment.set_host("a", "config = true\nservers = 1")
+    assert (deployment.list_servers("a"), node_file.read_text()) == (["storage-4"], expected_text)
+    deployment.set_host("a", "config = true\nservers = 2")
+    assert deployment.list_servers("a") == ["storage-4", "storage-5"]
 
 
 @pytest.mark.parametrize("is_device_retired", [True, False],

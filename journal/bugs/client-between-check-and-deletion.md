@@ -25,7 +25,7 @@ The clones of a deleted parent wait for one chain change. If the config service 
 **A regression,** found by an independent tester (a model): with two of a parent's three servers cut off from the config service alone, the leader sealed the third, and no
 change could follow, so the clones stalled until the cut ended. A volume with clones is now closed only while two members report, and otherwise needs `--force`
 (`test_parent_deletion_stalls_clones.py`). That is stricter than needed where a temporary member could join, and a cut that begins during the closure still stalls the clones.
-The same tester saw 2 of about 65 deletions of 300 volumes refused halfway just after `server drain`. It has no reliable test, and is open.
+The same tester saw 2 of about 65 deletions of 300 volumes refused halfway just after `server drain`. That has [its own entry](deletion-refused-after-a-chain-change.md).
 
 **The other guarded commands.** `snapshot revert` is checked by the head in the step that appends it. `volume salvage` seals the members, and its recorded loss stops
 every earlier client. A client that starts during `volume rename` or `credential revoke` loses no data, and is in the same state as one that starts on a gateway which has yet

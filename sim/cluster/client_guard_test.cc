@@ -160,6 +160,28 @@ TEST_F(ClientGuardTest, NextLeaderOpensAnIdleVolumeBeforeAnotherOutage) {
   EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
 }
 
+class DeletionDuringDrainTest : public ScenarioTest, public testing::WithParamInterface<int> {};
+
+TEST_P(DeletionDuringDrainTest, RangeOfUnusedVolumesIsDeleted) {
+  const std::vector<NodeId> chain = start_with_volume();
+  execute_admin_request(
+      *cluster_, parse_admin_request("create_volume { name: 'a' size_bytes: 4096 count: 40 }"))
+      .value();
+  world_.run_for(5s);
+  // The members can then decide a move while the leader closes the volume.
+  cluster_->get_network().get_options().maximum_latency = 20ms;
+  cluster_->get_metadata_cluster().get_options().commit_delay = 100ms;
+  start_drain(chain.front());
+  world_.run_for(GetParam() * 13ms);
+
+  const auto response = execute_admin_request(
+      *cluster_, parse_admin_request("delete_volume { name: 'a' count: 40 }"));
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_EQ(response->deleted().deleted_count(), 40);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, DeletionDuringDrainTest, testing::Range(0, 64));
+
 class RevocationGuardTest : public ClientGuardTest {
  protected:
   RevocationGuardTest() {

@@ -73,9 +73,12 @@ void ClientGuard::close_volume(VolumeId id) {
 }
 
 Result<bool> ClientGuard::check_closed_volume(VolumeId id) {
-  CATENA_RETURN_IF_ERROR(check_volume(id));
+  // After a chain change, this fails until the new members and the gateways have reported.
+  Status status = check_volume(id);
   const VolumeState* volume = find_live_volume(id);
-  Status status = volume == nullptr ? Status() : check_reopening(*volume);
+  if (volume != nullptr && status) {
+    status = check_reopening(*volume);
+  }
   if (volume != nullptr && status) {
     status = check_closure(context_.zone.chains, *volume);
   }

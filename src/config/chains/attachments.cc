@@ -73,8 +73,12 @@ void apply_session_report(const ChainTable& chains, VolumeState& volume, NodeId 
   }
   const auto reader_gateways =
       status.reader_gateways() | std::views::transform([](std::uint32_t id) { return NodeId{id}; });
+  // A server of version 0.3.0 reports 0 for the same readers.
+  const std::uint64_t reader_number = status.newest_reader_number() != 0
+                                          ? status.newest_reader_number()
+                                          : volume.newest_reader_number;
   if (!std::ranges::equal(volume.reader_gateways, reader_gateways) ||
-      volume.newest_reader_number != status.newest_reader_number() ||
+      volume.newest_reader_number != reader_number ||
       volume.has_unlisted_readers != status.has_unlisted_readers()) {
     volume.reader_gateways.clear();
     std::ranges::copy(reader_gateways, std::back_inserter(volume.reader_gateways));
@@ -84,7 +88,7 @@ void apply_session_report(const ChainTable& chains, VolumeState& volume, NodeId 
   for (const std::uint32_t gateway : status.export_gateways()) {
     volume.export_gateways.push_back(NodeId{gateway});
   }
-  volume.newest_reader_number = status.newest_reader_number();
+  volume.newest_reader_number = reader_number;
   volume.has_unlisted_readers = status.has_unlisted_readers();
   volume.is_reader_list_full = status.is_reader_list_full();
   volume.owner_gateway = NodeId{status.owner().gateway()};

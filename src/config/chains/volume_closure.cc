@@ -105,7 +105,8 @@ Status check_closure(const ChainTable& chains, const VolumeState& volume) {
 }
 
 void reopen_volume(ChainTable& chains, VolumeState& volume) {
-  if (has_closure(volume)) {
+  // Its seals also stop the epoch of a decision that the leader has adopted since.
+  if (volume.closure && volume.closure->epoch == volume.proposed_epoch) {
     volume.retry_time = kDistantPast;
     chains.queue.push(volume);
   }

@@ -15,3 +15,8 @@ A tester then got the position from a member that an exclusion had left behind. 
 **Cost.** Until the zone has format 4, the version is `written_bytes`, because a member of 0.3.0 does not report the index.
 
 **Tests.** `ContentVersionFollowsTrimsAndRevertsButNoFlattening`, `test_export_takes_a_flattening_for_no_write` and `test_cinder_clone_has_zeroed_data.py`.
+
+## An export across the format gate
+
+**Found by** an independent tester of upgrades (a model). An export of an unwritten volume failed if the zone reached format 4 during the copy, because the version changed its form.
+The command now compares the written bytes unless both versions are log indexes (`test_export_across_format_gate.py`).

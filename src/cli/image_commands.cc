@@ -327,17 +327,23 @@ Status write_volume_image(const VolumeSource& source, const std::filesystem::pat
              : write_image(first_path, first_format, path, format, source.size_bytes, options);
 }
 
-Result<std::string> get_content_version(AdminClient& client, const admin::VolumeInfo& volume) {
+Result<admin::WritePosition> get_write_position(AdminClient& client,
+                                                const admin::VolumeInfo& volume) {
   admin::Request request;
   request.mutable_get_write_position()->set_name(volume.name());
   CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
   if (response.write_position().volume_id() != volume.id()) {
     return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", volume.id());
   }
-  // A config leader of version 0.3.0 sends only the bytes.
-  const admin::WritePosition& position = response.write_position();
-  return position.content_version().empty() ? std::to_string(position.written_bytes())
-                                            : position.content_version();
+  return response.write_position();
+}
+
+// Before format 4 the version is the number of bytes, or empty from a leader of version 0.3.0.
+bool has_same_content(const admin::WritePosition& first, const admin::WritePosition& last) {
+  const bool has_log_indexes =
+      first.content_version().contains('-') && last.content_version().contains('-');
+  return has_log_indexes ? first.content_version() == last.content_version()
+                         : first.written_bytes() == last.written_bytes();
 }
 
 // The comparison misses a change that is undone in between.
@@ -346,22 +352,22 @@ Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volu
                               const ImageOptions& options) {
   const std::string format = get_image_format(options.file, options.format);
   const bool is_check_optional = options.is_forced && !may_have_writer(volume);
-  const Result<std::string> first_version = get_content_version(client, volume);
-  if (!first_version && !is_check_optional) {
-    return make_error(first_version.error().code,
+  const Result<admin::WritePosition> first_position = get_write_position(client, volume);
+  if (!first_position && !is_check_optional) {
+    return make_error(first_position.error().code,
                       "cannot check for writes during the export, which --force waives for a "
                       "detached volume: {}",
-                      first_version.error().message);
+                      first_position.error().message);
   }
   CATENA_RETURN_IF_ERROR(write_volume_image(source, path, format, options));
-  if (!first_version) {
+  if (!first_position) {
     return {};
   }
-  const Result<std::string> last_version = get_content_version(client, volume);
-  if (!last_version) {
-    return is_check_optional ? Status() : std::unexpected(last_version.error());
+  const Result<admin::WritePosition> last_position = get_write_position(client, volume);
+  if (!last_position) {
+    return is_check_optional ? Status() : std::unexpected(last_position.error());
   }
-  if (*last_version != *first_version) {
+  if (!has_same_content(*first_position, *last_position)) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' was written during the export",
                       volume.name());
   }

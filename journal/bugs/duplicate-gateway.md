@@ -15,3 +15,9 @@ and every start displaces the running gateway once.
 A duplicate storage server is not refused, because the leader must hear both to report them, and its chains leave it.
 
 **Tests.** `test_duplicate_gateway.py`, and `NewerDuplicateOfAGatewayIsRefusedUntilTheOlderOneExits`.
+
+## Two storage servers
+
+The guarantees listed a stall of their chains as a limit. Measured with a write and a read every 10 ms for 20 s from the duplicate's start, on three and on four servers, with a blank and
+with a copied disk, no pair took over 0.2 s. The chain left the server as after a crash, and `status` named the cause. Keeping the older process would save a copy, but the leader
+could then not report the duplicate, so nothing was changed.

@@ -100,10 +100,12 @@ Status create_credential(const CommandContext& context, admin::Request& request,
   }
   context.report(
       *response,
-      fmt::format("Created credential {} of tenant {}; {}", credential.identity(),
-                  credential.tenant(),
-                  key_file.empty() ? "issue its certificate with `catena tenant certificate`"
-                                   : "its key is in " + key_file.string()));
+      fmt::format(
+          "Created credential {} of tenant {}; {}", credential.identity(), credential.tenant(),
+          key_file.empty()
+              ? fmt::format("issue its certificate with `catena tenant certificate {} --dir DIR`",
+                            credential.identity())
+              : "its key is in " + key_file.string()));
   return {};
 }
 

@@ -20,7 +20,7 @@ void ActivityMeter::add_request(bool is_write, std::uint64_t byte_count, Duratio
   } else if (status == IoStatus::kNoSpace) {
     errors_.set_no_space(errors_.no_space() + 1);
   } else if (status == IoStatus::kDamaged || status == IoStatus::kDeleted ||
-             status == IoStatus::kRolledBack) {
+             status == IoStatus::kRolledBack || status == IoStatus::kNoParent) {
     errors_.set_io(errors_.io() + 1);
   } else if (status == IoStatus::kNotOwner) {
     errors_.set_fenced(errors_.fenced() + 1);

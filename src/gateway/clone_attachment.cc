@@ -35,6 +35,9 @@ CloneAttachment::~CloneAttachment() {
 Attachment::Completion CloneAttachment::track_request(Completion completion) {
   handle_request_started();
   return [this, completion = std::move(completion)](IoResult result) mutable {
+    if (result.status == IoStatus::kNoParent) {
+      reader_.get_volume().count_missing_parent();
+    }
     handle_request_finished();
     completion(std::move(result));
   };

@@ -226,7 +226,8 @@ void Gateway::look_up_volume(const Lookup& lookup, LookupCallback callback) {
 void Gateway::confirm_volume(VolumeClient& client, const Lookup& lookup, LookupCallback callback) {
   const auto pending = std::make_shared<LookupCallback>(std::move(callback));
   const auto handle_answer =
-      std::make_shared<Callback>([this, &client, lookup, pending, name = client.get_spec().name()] {
+      std::make_shared<Callback>([this, &client, lookup, pending, name = client.get_spec().name(),
+                                  wait = client.track_wait(0)] {
         if (client.is_deleted_for_guests() || client.get_spec().name() != name) {
           look_up_volume(lookup, std::exchange(*pending, nullptr));
         } else {

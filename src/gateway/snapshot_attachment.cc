@@ -74,6 +74,8 @@ Attachment::Completion SnapshotAttachment::track_request(Completion completion) 
     finish_close_if_drained();
     if (result.status == IoStatus::kDeleted) {
       result.cause = "the snapshot is deleted";
+    } else if (result.status == IoStatus::kNoParent) {
+      reader_.get_volume().count_missing_parent();
     }
     completion(std::move(result));
   };

@@ -76,7 +76,8 @@ void Gateway::look_up_snapshot(const std::string& name, const proto::ClientIdent
         !is_pinned(identity)) {
       finish(make_error(ErrorCode::kFailedPrecondition,
                         "another tenant has had a volume of that name; append ':' and the id that "
-                        "`catena snapshot list` shows"));
+                        "`catena snapshot list {}` shows",
+                        parts.volume));
       return;
     }
     VolumeClient& client = *clients_.at(volume->id());
@@ -86,7 +87,8 @@ void Gateway::look_up_snapshot(const std::string& name, const proto::ClientIdent
          .remaining_range = {0, kSectorSize},
          .is_prepaid = true,
          .requester = requester,
-         .completion = [&client, parts, identity, finish](const IoResult& reply) {
+         .completion = [&client, parts, identity, finish,
+                        wait = client.track_wait(0)](const IoResult& reply) {
            finish(select_snapshots(client, reply, parts.snapshot, identity.pinned_volume_id()));
          }});
     context_.loop.start_timer(std::max(deadline - context_.loop.get_time(), 0ns),

@@ -176,8 +176,9 @@ void ViewReader::send_request(GuestRequest request, Completion completion) {
 Requester ViewReader::start_parent_wait(const Requester& requester, Completion& completion) {
   const VolumeId id = view_.snapshot_id != 0 ? view_.snapshot_id : volume_.get_spec().id();
   const auto position = parent_waits_.insert(
-      parent_waits_.end(),
-      std::make_shared<ParentWait>(requester, volume_.track_wait(id), std::move(completion)));
+      parent_waits_.end(), std::make_shared<ParentWait>(
+                               requester, role_ == Role::kClient ? volume_.track_wait(id) : nullptr,
+                               std::move(completion)));
   completion = [this, position, wait = Requester(*position)](IoResult result) {
     if (!wait.expired()) {
       Completion finish = std::move((*position)->completion);

@@ -806,7 +806,12 @@ void VolumeClient::collect_activity(Duration interval, proto::GuestReport& repor
     share_wait = std::max(share_wait, window.take_share_wait(now));
   });
   meter_.add_share_wait(share_wait);
-  meter_.finish_period(get_spec().id(), now, interval, is_attached_ ? get_waiting_time(now) : 0ns,
+  // Handshakes and the readers of snapshots have no attachment of this volume.
+  const Duration tracked_time =
+      std::min(get_tracked_time([this](VolumeId id) { return id != get_spec().id(); }),
+               now - std::max(throttling_end_, TimePoint()));
+  meter_.finish_period(get_spec().id(), now, interval,
+                       std::max(is_attached_ ? get_waiting_time(now) : 0ns, tracked_time),
                        held_time, report);
 }
 

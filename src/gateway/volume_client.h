@@ -79,8 +79,11 @@ class VolumeClient final : private ClientSession::Handler {
   // no further fragment of them.
   void cancel_orphaned_requests();
   // While the result exists, a guest of this volume or of its snapshot `export_id` counts as
-  // waiting for a request that is not its own, such as the read of a parent.
+  // waiting for a request that is not its own, such as the read of a parent. A handshake has the
+  // `export_id` 0.
   [[nodiscard]] std::shared_ptr<const void> track_wait(VolumeId export_id);
+  // Counts a guest's request that has ended with kNoParent, which no request of this volume does.
+  void count_missing_parent() { meter_.add_request(false, 0, 0ns, IoStatus::kNoParent); }
   // Runs `callback`, if it still exists, after each change of the spec, and after the deletion.
   void add_spec_callback(const std::shared_ptr<Callback>& callback);
 

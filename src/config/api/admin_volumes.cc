@@ -308,8 +308,8 @@ AdminOperation wait_for_attachment(const AdminContext& context, NodeId gateway,
         NodeId{spec.attached_gateway()} != gateway &&
         std::ranges::count(current.replicas, sequence, &ReplicaState::attachment_sequence) == 0) {
       return make_error(ErrorCode::kFailedPrecondition,
-                        "volume {} was attached to {} meanwhile; see `catena volume show`",
-                        quote_text(spec.name()), NodeId{spec.attached_gateway()});
+                        "volume {} was attached to {} meanwhile; see `catena volume show {}`",
+                        quote_text(spec.name()), NodeId{spec.attached_gateway()}, spec.name());
     }
     if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
           return replica.attachment_sequence >= sequence;

@@ -24,8 +24,8 @@ Status check_unprotected(const proto::VolumeSpec& spec) {
   if (spec.has_deletion_protection()) {
     return make_error(
         ErrorCode::kFailedPrecondition,
-        "volume {} is protected from deletion; see `catena volume update --unprotect`",
-        quote_text(spec.name()));
+        "volume {} is protected from deletion; see `catena volume update {} --unprotect`",
+        quote_text(spec.name()), spec.name());
   }
   return {};
 }

@@ -129,6 +129,26 @@ void add_ancestor_health(const ZoneView& zone, admin::ClusterStatus& status) {
   }
 }
 
+std::optional<Problem> find_lost_parents(const ZoneView& zone) {
+  Problem problem{.kind = "parent_lost"};
+  for (const auto& [parent, snapshot, id] : zone.catalog.get_snapshots().get_clones()) {
+    if (const proto::VolumeRecord* record = zone.committed.find_volume(id);
+        record != nullptr && !record->volume().is_deleted() &&
+        is_parent_lost(zone.committed, record->volume().spec())) {
+      problem.volumes.push_back(id);
+    }
+  }
+  if (problem.volumes.empty()) {
+    return std::nullopt;
+  }
+  problem.reason = "the parent snapshot is lost, so inherited blocks read as EIO";
+  problem.action = fmt::format(
+      "Delete each clone, or overwrite or trim the blocks that it inherits, and then run `catena "
+      "volume flatten {}`",
+      zone.committed.find_volume(problem.volumes.front())->volume().spec().name());
+  return problem;
+}
+
 std::string format_parent_name(const MetadataState& metadata, const SnapshotIndex* snapshots,
                                const proto::VolumeSpec& spec) {
   const proto::VolumeParent& parent = spec.parent();

@@ -17,6 +17,9 @@ const VolumeState* find_limiting_ancestor(const ZoneView& zone, const VolumeStat
 // makes unavailable.
 void add_ancestor_health(const ZoneView& zone, admin::ClusterStatus& status);
 
+// Returns a problem for the clones whose parent snapshot is gone or lacks writes.
+std::optional<Problem> find_lost_parents(const ZoneView& zone);
+
 // Returns VOLUME@SNAPSHOT with the volume's present name. A snapshot that is deleted or lost has
 // the suffix "+deleted-ID", because its name may be in use again. `snapshots` may be null.
 std::string format_parent_name(const MetadataState& metadata, const SnapshotIndex* snapshots,

@@ -49,7 +49,7 @@ constexpr auto kIncidentKinds = std::to_array<IncidentKind>({
     {&GuestMonitor::fenced_errors, "guest_fenced", Severity::kWarning,
      "{0} write{2} just failed with EPERM on {1}, because the client is outdated or another "
      "one owns the volume",
-     "Stop the client that should not run; `catena volume show` names the owner"},
+     "Stop the client that should not run; `catena volume show NAME` names the owner"},
     {&GuestMonitor::holds, "guest_write_held", Severity::kWarning,
      "a write has waited for {} s on {}, because another client owns the volume",
      "Stop the client that should not run; an owner on a "

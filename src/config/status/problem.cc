@@ -49,6 +49,10 @@ admin::Problem describe_problem(const ZoneView& zone, const Problem& problem) {
   entry.set_severity(kSeverityNames[std::to_underlying(problem.severity)]);
   entry.set_reason(problem.reason);
   entry.set_action(problem.action);
+  if (problem.command == "catena server add" && problem.action.empty()) {
+    entry.set_action(
+        "Unless the cluster is local, add servers to the inventory, and append `--inventory FILE`");
+  }
   entry.set_command(problem.command);
   for (const auto& [command, warning] : kLossWarnings) {
     if (problem.command.contains(command) || problem.action.contains(command) ||

@@ -11,6 +11,7 @@
 #include "config/chains/witness_wait.h"
 #include "config/liveness/automatic_drain.h"
 #include "config/status/admin_reports.h"
+#include "config/status/clone_health.h"
 #include "config/status/damage_report.h"
 #include "config/status/guest_problems.h"
 #include "config/status/leader_survey.h"
@@ -84,10 +85,11 @@ void add_config_problems(const ZoneView& zone, Problems& problems) {
   }
   if (const std::size_t count = count_suspended_credentials(zone.catalog.get_tenants());
       count != 0) {
-    problems.push_back(make_problem(
-        "credentials_suspended", Severity::kCritical,
-        {fmt::format("the last rebuild has suspended {} credentials; revoke or resume them", count),
-         "catena credential resume"}));
+    problems.push_back(
+        make_problem("credentials_suspended", Severity::kCritical,
+                     {fmt::format("the last rebuild has suspended {} credentials", count),
+                      "catena credential resume --all"}));
+    problems.back().action = "First revoke again those that were revoked since the store was saved";
   }
   if (zone.catalog.is_commit_stalled()) {
     problems.push_back({.kind = "config_commit_overdue",
@@ -250,11 +252,12 @@ void add_volume_problems(const ZoneView& zone, Problems& problems) {
          "catena server add"},
         blocked.volume_id));
   }
+  std::size_t import_count = 0;
   for (const VolumeId id :
-       zone.catalog.get_incomplete_volumes() | std::views::take(kMaxProblemsPerKind)) {
+       zone.catalog.get_incomplete_volumes() | std::views::take(kMaxExaminedVolumeCount)) {
     if (const VolumeState& volume = zone.get_volume(id);
         list_attached_gateways(zone.chains, volume).empty() &&
-        !may_be_complete(zone.catalog, volume.record)) {
+        !may_be_complete(zone.catalog, volume.record) && import_count++ < kMaxProblemsPerKind) {
       problems.push_back(
           make_problem("import_incomplete", Severity::kNotice,
                        {"its import has not finished, and no client writes to it",
@@ -390,6 +393,11 @@ void add_problems(const ZoneView& zone, admin::ClusterStatus& status) {
   add_drain_problems(zone, problems);
   std::ranges::move(list_server_problems(zone), std::back_inserter(problems));
   add_volume_problems(zone, problems);
+  // A store that lacks volumes would lack parents.
+  if (std::optional<Problem> lost =
+          find_metadata_problem(zone) ? std::nullopt : find_lost_parents(zone)) {
+    problems.push_back(*std::move(lost));
+  }
   add_format_problems(zone, problems);
   add_flattening_problems(zone, problems);
   for (const Problem& problem : problems) {

@@ -45,6 +45,27 @@ def test_clone_of_lost_and_deleted_parent_gets_an_error(start_cluster):
     assert read_first_block(client, 3 * HELD_REQUEST_TIMEOUT) == "EIO"
 
 
+def test_status_reports_a_lost_parent_until_its_advice_is_followed(start_cluster):
+    cluster = start_cluster(SERVER_COUNT)
+    create_parent(cluster)
+    create_separate_clone(cluster)
+    lose_parent(cluster)
+    cluster.run_command("volume", "delete", "parent", "--force")
+
+    def get_problems():
+        return {problem["kind"]: problem for problem in cluster.get_status()["problems"]}
+
+    assert "parent_lost" in get_problems()
+    advice = get_problems()["parent_lost"]["action"].split("`")[1]
+    client = cluster.connect_client("clone")
+    require_condition(read_first_block(client, 3 * HELD_REQUEST_TIMEOUT) == "EIO", "no EIO")
+    assert wait_until(lambda: "guest_io_error" in get_problems(), HEAL_TIMEOUT)
+
+    client.handle.zero(client.handle.get_size(), 0)
+    cluster.run_command(*advice.split()[1:])
+    assert wait_until(lambda: "parent_lost" not in get_problems(), HEAL_TIMEOUT)
+
+
 def test_hidden_parent_that_is_lost_later_waits_for_the_operator(start_cluster):
     cluster = start_cluster(SERVER_COUNT)
     create_parent(cluster)

@@ -448,9 +448,9 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       const bool is_leadership_unconfirmed =
           (!entry.body.lookup_names().empty() || entry.body.has_listing()) &&
           !(leader_ && leader_->renew_authority());
-      return gateways_.answer_request(entry.sender, entry.body, options_.get_unix_time(),
-                                      is_leadership_unconfirmed,
-                                      is_followed_since(now - kMaxLeadershipAge));
+      return gateways_.answer_request(
+          entry.sender, entry.body, options_.get_unix_time(), is_leadership_unconfirmed,
+          leader_id_ == options_.self && !is_followed_since(now - kMaxLeadershipAge));
     });
     if (!reports_.empty() || !registrations_.empty() || !gateway_requests_.empty()) {
       lane_task_.schedule();

@@ -350,7 +350,8 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
       handler_.handle_first_volume_age(Duration(reply.first_volume_age_ns()) +
                                        (now - request_time_));
     }
-    if (reply.is_leadership_recent() && reply.credentials().revision() <= credentials_revision_) {
+    if (leader_ == replica_ && !reply.is_leadership_outdated() &&
+        reply.credentials().revision() <= credentials_revision_) {
       credential_lease_end_ = request_time_ + kCredentialLeaseDuration;
     }
     const bool is_current = leader_ == replica_ && !reply.is_leadership_unconfirmed();

@@ -12,7 +12,7 @@ namespace catena {
 // A gateway starts the request of a tenant's client only if it arrived at most this long after the
 // gateway sent a query whose answer had every revocation: to the config leader, or to the chain.
 inline constexpr Duration kCredentialLeaseDuration = 2s;
-// See GatewayUpdate.is_leadership_recent.
+// See GatewayUpdate.is_leadership_outdated.
 inline constexpr Duration kMaxLeadershipAge = 500ms;
 
 // The latest revocations of tenants' credentials, by revision.

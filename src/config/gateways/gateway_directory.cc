@@ -18,7 +18,7 @@ constexpr Duration kLightVolumeLifetime = 1500ms;  // More than the interval of 
 
 std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::GatewayRequest& request,
                                              double unix_time, bool is_leadership_unconfirmed,
-                                             bool is_leadership_recent) {
+                                             bool is_leadership_outdated) {
   Gateway& entry = gateways_[gateway];
   if (entry.subscription_id == 0) {
     entry.subscription_id = loop_.get_random() | 1U;
@@ -68,7 +68,7 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
   add_credentials(entry, update.message);
   update.message.set_request_id(request.request_id());
   update.message.set_is_leadership_unconfirmed(is_leadership_unconfirmed);
-  update.message.set_is_leadership_recent(is_leadership_recent);
+  update.message.set_is_leadership_outdated(is_leadership_outdated);
   send_update(gateway, update);
   return listed_count + request.lookup_names_size() + request.subscriptions_size() +
          update.message.credentials().credentials_size();

@@ -26,7 +26,7 @@ class GatewayDirectory {
 
   // Returns the number of records that it read.
   std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request, double unix_time,
-                             bool is_leadership_unconfirmed, bool is_leadership_recent = false);
+                             bool is_leadership_unconfirmed, bool is_leadership_outdated = false);
   void reject_request(NodeId gateway, std::uint64_t request_id, Duration retry_after);
   void remove_gateway(NodeId gateway);
 

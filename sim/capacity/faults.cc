@@ -184,6 +184,8 @@ std::span<const Scenario> list_scenarios() {
        pause_victim(20ms, 50ms)},
       {"long-pauses", "One server pauses for 300 of every 700 ms", kGrayFault,
        pause_victim(300ms, 700ms)},
+      {"sparse-pauses", "One server pauses for 800 ms of every 2 s", kGrayFault,
+       pause_victim(800ms, 2s)},
       {"delay", "One host's packets are delayed by 50 ms", kGrayFault,
        degrade_victim_link([](LinkOptions& link) { link.delay = 50ms; })},
       {"loss", "One host loses 5% of its packets", kGrayFault,

@@ -79,6 +79,12 @@ TEST_F(LateHeartbeatTest, ServerWithLateHeartbeatsGetsUpToOneMoreTimeout) {
   EXPECT_EQ(get_timeout_count(), 1);
 }
 
+TEST_F(LateHeartbeatTest, LeaderWhoseAnswersAreAllDelayedDoesNotYield) {
+  zone_.get_link(zone_.get_metadata_cluster().get_leader()).options.delay = 2s;
+  world_.run_for(5s);
+  EXPECT_EQ(get_probe_counts()["config.leadership_yielded"], 0);
+}
+
 TEST(RarePauseTest, OnlyTheFirstPauseCausesVerdicts) {
   const auto start_fault = [](FaultContext& context) {
     context.zone.get_loop(context.victim).pause(350ms);
@@ -92,6 +98,34 @@ TEST(RarePauseTest, OnlyTheFirstPauseCausesVerdicts) {
   const Scenario scenario{
       .name = "pauses", .target = Target::kNoVerdict, .start_fault = start_fault};
   EXPECT_EQ(run_experiment(scenario, options).healthy_dropped_count, 1);
+}
+
+class FrequentPauseTest : public ::testing::Test {
+ protected:
+  ExperimentOptions options_{.zone = {.server_count = 12, .servers_per_gateway = 6},
+                             .load = {.volumes_per_server = 10, .requests_per_server = 100},
+                             .fault_seconds = 12,
+                             .heal_seconds = 1};
+};
+
+TEST_F(FrequentPauseTest, ServerStaysOutOfItsChains) {
+  const ExperimentResult result = run_scenario("sparse-pauses", options_);
+  EXPECT_LT(result.longest_request, 500ms);
+  EXPECT_EQ(result.healthy_dropped_count, 0);
+}
+
+TEST_F(FrequentPauseTest, HangOfAnotherServerIsFoundAsEarlyAsUsual) {
+  const auto start_fault = [](FaultContext& context) {
+    get_scenario("sparse-pauses").start_fault(context);
+    context.zone.get_world().get_loop().start_timer(9s, [&context] {
+      CapacityZone& zone = context.zone;
+      std::vector<NodeId> neighbors = zone.list_host_servers(context.victim);
+      std::erase(neighbors, context.victim);
+      zone.get_loop(neighbors.front()).pause(3s);
+    });
+  };
+  const Scenario scenario{.name = "hang", .target = Target::kSilence, .start_fault = start_fault};
+  EXPECT_LT(run_experiment(scenario, options_).longest_request, 500ms);
 }
 
 }  // namespace

@@ -49,6 +49,8 @@ constexpr double kSaturationUsualFactor = 0.9;
 // A lag must last for this multiple of the zone's recent pauses.
 constexpr int kPauseFactor = 2;
 constexpr Duration kPauseWindow = 2min;
+// Pauses of one server are a fault if they add up to most of a failure timeout in about this time.
+constexpr Duration kPausedTimeWindow = 20s;
 
 constexpr std::size_t kTesterStride = 7919;  // Spreads the tests of one rack over the zone.
 
@@ -133,7 +135,7 @@ void SlowServerDetector::classify_servers() {
   next_classification_time_ = now + (kClassificationDelayPerObserver * observations_.size());
   const bool is_survey_due = now - survey_time_ >= kHealthReportInterval;
   if (is_survey_due) {
-    survey_time_ = now;
+    update_pauses(now - std::exchange(survey_time_, now));
     update_domains();
     update_tolerance();
   }
@@ -142,7 +144,6 @@ void SlowServerDetector::classify_servers() {
   const Duration elapsed = now - std::exchange(classification_time_, now);
   update_domain_lags(evidence_map, elapsed);
   update_noise(uncorrected_evidence, elapsed);
-  peak_pause_ = from_seconds(to_seconds(peak_pause_) * get_decay(elapsed, kPauseWindow));
   for (auto& [id, server] : table_.servers) {
     const auto entry = evidence_map.find(id);
     const Evidence evidence = entry == evidence_map.end() ? Evidence() : entry->second;
@@ -348,10 +349,44 @@ void SlowServerDetector::update_lag_episode(const ServerState& server) {
     const LagEpisode& episode = entry->second;
     if (is_commandable(server) && server.liveness_time < episode.start_time &&
         now - episode.start_time < kMaxBriefSlowness) {
-      peak_pause_ = std::max(peak_pause_, std::min(episode.peak_lag, get_max_pause(table_)));
+      record_pause(pauses_[server.id], episode.peak_lag);
     }
     lag_episodes_.erase(entry);
   }
+}
+
+// No wait would have outlasted a pause of over the failure timeout, so that causes none.
+void SlowServerDetector::record_pause(Pauses& pauses, Duration duration) {
+  if (duration < table_.options.failure_timeout) {
+    pauses.peak = std::max(pauses.peak, std::min(duration, get_max_pause(table_)));
+    peak_pause_ = std::max(peak_pause_, pauses.peak);
+  }
+  pauses.total += duration;
+}
+
+// The pauses of a faulty server must not delay the verdicts on it, or on others.
+void SlowServerDetector::update_pauses(Duration elapsed) {
+  std::vector<Duration> totals(table_.servers.size() - pauses_.size());
+  for (auto& [id, pauses] : pauses_) {
+    pauses.peak = from_seconds(to_seconds(pauses.peak) * get_decay(elapsed, kPauseWindow));
+    pauses.total = from_seconds(to_seconds(pauses.total) * get_decay(elapsed, kPausedTimeWindow));
+    totals.push_back(pauses.total);
+  }
+  max_paused_time_ = std::max(table_.options.failure_timeout * 3 / 4,
+                              kUnusualLagFactor * find_median(std::move(totals)));
+  peak_pause_ = 0ns;
+  for (auto& [id, pauses] : pauses_) {
+    pauses.peak = pauses.total > max_paused_time_ ? 0ns : pauses.peak;
+    peak_pause_ = std::max(peak_pause_, pauses.peak);
+  }
+}
+
+// Returns for how long a lag of `server` may be a pause.
+Duration SlowServerDetector::get_pause_allowance(const ServerState& server) const {
+  const auto entry = pauses_.find(server.id);
+  return entry != pauses_.end() && entry->second.total + server.lag > max_paused_time_
+             ? 0ns
+             : kPauseFactor * peak_pause_;
 }
 
 void SlowServerDetector::classify_reachable_server(ServerState& server, const Evidence& evidence,
@@ -392,7 +427,7 @@ void SlowServerDetector::classify_reachable_server(ServerState& server, const Ev
       table_.tolerance == table_.options.failure_timeout / kMaxToleranceDivisor;
   const bool is_doubtful =
       !is_tolerance_measured_ || is_tolerance_capped || is_marginal || is_starved;
-  if (now - server.lag_start_time < (is_doubtful ? verdict_delay : kPauseFactor * peak_pause_)) {
+  if (now - server.lag_start_time < (is_doubtful ? verdict_delay : get_pause_allowance(server))) {
     return;
   }
   count_probe("config.slow_server_found");

@@ -58,6 +58,11 @@ class SlowServerDetector {
     TimePoint start_time;
     Duration peak_lag{};
   };
+  // The peak lags of one server's episodes that have ended by themselves. Both durations decay.
+  struct Pauses {
+    Duration peak{};
+    Duration total{};
+  };
 
   void send_policy(NodeId gateway);
   void update_domains();
@@ -70,6 +75,9 @@ class SlowServerDetector {
   void update_domain_lags(const EvidenceMap& evidence, Duration elapsed);
   [[nodiscard]] Duration get_common_lag(NodeId suspect) const;
   void update_lag_episode(const ServerState& server);
+  void record_pause(Pauses& pauses, Duration duration);
+  void update_pauses(Duration elapsed);
+  [[nodiscard]] Duration get_pause_allowance(const ServerState& server) const;
   void classify_reachable_server(ServerState& server, const Evidence& evidence, Duration elapsed);
   [[nodiscard]] bool has_replication_backlog(const ServerState& server,
                                              const Evidence& evidence) const;
@@ -94,7 +102,9 @@ class SlowServerDetector {
   absl::btree_map<NodeId, Duration> domain_lags_;
 
   absl::btree_map<NodeId, LagEpisode> lag_episodes_;
-  Duration peak_pause_{};  // The decaying peak lag of the episodes that have ended by themselves.
+  absl::btree_map<NodeId, Pauses> pauses_;
+  Duration peak_pause_{};       // The highest of their peaks.
+  Duration max_paused_time_{};  // A higher total is a fault.
 
   absl::btree_map<NodeId, Verdict> verdicts_;
   absl::btree_map<NodeId, proto::HealthPolicy> test_orders_;  // By the server that probes.

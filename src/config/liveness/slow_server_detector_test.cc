@@ -109,6 +109,14 @@ TEST_F(FirstVerdictTest, LagMustOutlastTheRecentPauses) {
   EXPECT_TRUE(is_suspected(busy_server_));
 }
 
+TEST_F(FirstVerdictTest, LagOfOverTheFailureTimeoutIsNoPause) {
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(3s, 3s, kMedianWork);
+  run_zone(1min, 0ms, kMedianWork);
+  run_zone(2 * kInterval, 50ms, kMedianWork);
+  EXPECT_TRUE(is_suspected(busy_server_));
+}
+
 TEST_F(FirstVerdictTest, PauseIsForgottenWithinMinutes) {
   run_zone(10s, 0ms, kMedianWork);
   run_zone(100ms, 100ms, kMedianWork);

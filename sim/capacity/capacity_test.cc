@@ -68,6 +68,24 @@ TEST(CapacityTest, HostThatReturnsFromACutStallsNoChain) {
   EXPECT_LT(run_scenario("cut", make_four_host_options()).longest_request, 100ms);
 }
 
+TEST(CapacityTest, MoveOfAVolumeDoesNotWaitForAHungDisk) {
+  const auto start_fault = [](FaultContext& context) {
+    std::vector<NodeId> members =
+        context.redundancy.list_members(context.load.get_busiest_volume());
+    std::erase(members, context.victim);
+    context.zone.execute_request(fmt::format("drain_server {{ server: '{}' }}", members.front()));
+    get_scenario("hung-disk").start_fault(context);
+  };
+  ExperimentOptions options = make_four_host_options();
+  options.load = {.volumes_per_server = 4, .requests_per_server = 100};
+  options.zone.servers_per_gateway = 6;
+  options.heal_seconds = 1;
+  const Scenario scenario{.name = "move", .target = Target::kGrayFault, .start_fault = start_fault};
+  for (options.seed = 1; options.seed <= 3; ++options.seed) {
+    EXPECT_LT(run_experiment(scenario, options).longest_request, 1s) << "seed=" << options.seed;
+  }
+}
+
 // Every process pauses ten times a second, for up to 800 ms.
 TEST(CapacityTest, BusyProcessorsDoNotHideASlowDisk) {
   const ExperimentOptions options{.zone = {.server_count = 18, .servers_per_gateway = 9},

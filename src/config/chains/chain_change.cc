@@ -376,6 +376,7 @@ void advance_change(ChainTable& chains, VolumeState& volume) {
       chains.queue.push_at(volume, lease_expiry);
     }
   } else if (avoid_unresponsive_servers(chains, volume) ||
+             is_change_stalled_by_slow_server(chains, volume) ||
              now - change.phase_start_time > kAbandonFactor * chains.get_failure_timeout()) {
     count_probe("config.change_timed_out");
     abandon_change_with_backoff(chains, volume);

@@ -113,6 +113,12 @@ bool is_hung(const ChainTable& chains, const ServerList& survivors, NodeId serve
          });
 }
 
+bool is_too_slow(const ChainTable& chains, const VolumeState& volume, const ServerList& survivors,
+                 NodeId server) {
+  return is_suspected(chains.get_server(server)) &&
+         (has_two_other_copies(volume, survivors, server) || is_hung(chains, survivors, server));
+}
+
 // Drops the members that are reachable but keep the chain from working. Returns whether any.
 bool drop_faulty_members(const ChainTable& chains, const VolumeState& volume,
                          ServerList& survivors) {
@@ -123,8 +129,7 @@ bool drop_faulty_members(const ChainTable& chains, const VolumeState& volume,
     }
   }
   for (const NodeId id : ServerList(survivors)) {
-    if (is_suspected(chains.get_server(id)) &&
-        (has_two_other_copies(volume, survivors, id) || is_hung(chains, survivors, id))) {
+    if (is_too_slow(chains, volume, survivors, id)) {
       count_probe("config.slow_member_dropped");
       drop_unless_required(volume, survivors, id);
     }
@@ -362,6 +367,33 @@ ServerList list_stall_suspects(const ChainTable& chains, const VolumeState& volu
   }
   drop_faulty_members(chains, volume, survey.survivors);
   return survey.survivors;
+}
+
+bool is_change_stalled_by_slow_server(const ChainTable& chains, const VolumeState& volume) {
+  const ChainChange& change = *volume.change;
+  if (change.is_salvage || !is_stalled(volume, chains.get_time())) {
+    return false;
+  }
+  ServerList members = survey_chain(chains, volume).survivors;
+  if (change.is_delegated) {
+    // The old chain can continue without a joining server.
+    const auto is_slow_joiner = [&](const PlannedMember& member) {
+      return find_member(volume.record.volume(), member.server) == nullptr &&
+             is_suspected(chains.get_server(member.server));
+    };
+    if (std::ranges::any_of(change.members, is_slow_joiner)) {
+      return true;
+    }
+  } else {
+    const auto leaving = std::ranges::remove_if(members, [&](NodeId server) {
+      return std::ranges::count(change.members, server, &PlannedMember::server) == 0;
+    });
+    members.erase(leaving.begin(), leaving.end());
+  }
+  return std::ranges::any_of(members, [&](NodeId server) {
+    return is_too_slow(chains, volume, members, server) &&
+           server != find_required_member(volume, members);
+  });
 }
 
 ChainPlan plan_chain_change(const ChainTable& chains, const VolumeState& volume) {

@@ -36,6 +36,9 @@ ChainPlan plan_chain_change(const ChainTable& chains, const VolumeState& volume)
 
 // Returns the reachable members of a stalled chain that its next change would keep.
 ServerList list_stall_suspects(const ChainTable& chains, const VolumeState& volume);
+// Returns whether I/O waits for the running change of `volume`, and that for a slow server which a
+// new plan would omit.
+bool is_change_stalled_by_slow_server(const ChainTable& chains, const VolumeState& volume);
 // Returns the member without which `servers` cannot serve I/O, or kNone.
 NodeId find_required_member(const VolumeState& volume, const ServerList& servers);
 

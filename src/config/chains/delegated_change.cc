@@ -108,7 +108,8 @@ void advance_delegated_change(ChainTable& chains, VolumeState& volume) {
   const ChainChange& change = *volume.change;
   const Duration timeout =
       (kTakeoverFactor * chains.get_failure_timeout()) + chains.health.get_noise_delay();
-  if (has_lost_participant(chains, change) || has_failed_link(chains, volume)) {
+  if (has_lost_participant(chains, change) || has_failed_link(chains, volume) ||
+      is_change_stalled_by_slow_server(chains, volume)) {
     // Sealing is left to a stall report, because the members may still reach each other.
     count_probe("config.delegated_change_lost_participant");
     send_delegation(chains, volume, true);

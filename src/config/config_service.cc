@@ -522,7 +522,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     if (leader_id_ == NodeId::kNone || leader_) {
       return;
     }
-    status_.set_unanswered_probe_count(status_.unanswered_probe_count() + 1);
+    // While the small replies are late too, the link is merely delayed.
+    if (std::exchange(probed_leader_clock_ns_, status_.leader_clock_ns()) !=
+        status_.leader_clock_ns()) {
+      status_.set_unanswered_probe_count(status_.unanswered_probe_count() + 1);
+    }
     if (transport_.get_queued_bytes(leader_id_, Lane::kData) == 0) {
       static constexpr std::array<std::byte, kProbeSize> kPayload{};
       transport_.send(leader_id_, Lane::kData, MessageType::kPing, {}, Buffer::copy_from(kPayload));
@@ -547,6 +551,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   GatewayDirectory gateways_;
   ServiceCounters counters_;
   proto::PeerStatus status_;
+  std::int64_t probed_leader_clock_ns_ = 0;  // That of `status_` at the last probe.
   ReachabilityMonitor reachability_;
   NodeId leader_id_ = NodeId::kNone;
   NodeId last_leader_id_ = NodeId::kNone;  // Kept while no leader is known.

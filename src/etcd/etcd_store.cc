@@ -13,6 +13,7 @@
 #include "base/background_thread.h"
 #include "etcd/etcd_client.h"
 #include "etcd/leader_key.h"
+#include "etcd/leader_timeout.h"
 #include "etcd/member_comparison.h"
 #include "etcd/store_layout.h"
 
@@ -23,9 +24,6 @@ using Clock = BootClock;
 
 constexpr Duration kRenewInterval = 250ms;
 constexpr Duration kRequestedRenewInterval = 10ms;
-// How long the leader key must be unchanged, and the leader silent, before a replica campaigns.
-constexpr Duration kLeaderTimeout = 800ms;
-constexpr Duration kSuspectedLeaderTimeout = 400ms;
 constexpr Duration kCampaignStagger = 40ms;  // Per replica, so that campaigns seldom collide.
 constexpr Duration kCampaignRetryDelay = 100ms;
 // A leader that answers but commits nothing has a slow store, or cannot reach it. Linearizable
@@ -97,7 +95,7 @@ class EtcdStore::Implementation {
   void suspect_leader(NodeId leader) {
     const std::lock_guard lock(mutex_);
     if (attempt_ && parse_leader(attempt_->leader.value) == leader) {
-      attempt_->is_leader_suspected = true;
+      attempt_->leader_timeout.record_closed_connection();
       changed_.notify_all();
     }
   }
@@ -105,8 +103,7 @@ class EtcdStore::Implementation {
   void record_leader_contact(NodeId leader) {
     const std::lock_guard lock(mutex_);
     if (attempt_ && parse_leader(attempt_->leader.value) == leader) {
-      attempt_->leader_contact_time = Clock::now();
-      attempt_->is_leader_suspected = false;
+      attempt_->leader_timeout.record_contact(Clock::now());
     }
   }
 
@@ -144,7 +141,7 @@ class EtcdStore::Implementation {
     Phase phase = Phase::kLoading;
     bool is_abandoned = false;  // Only the observer's thread writes it.
     EtcdEntry leader;
-    Clock::time_point leader_contact_time;  // Of its last commit or message.
+    LeaderTimeout leader_timeout;
     Clock::time_point event_time;  // When the reader last delivered a commit or a snapshot.
     Clock::time_point next_probe_time;
     int remaining_probe_count = kMinProbeCount;  // Fast ones, before a campaign.
@@ -152,7 +149,6 @@ class EtcdStore::Implementation {
     Clock::time_point first_campaign_time;
     Clock::time_point confirmed_time;  // The start of the last successful commit.
     Duration renew_interval = kRenewInterval;
-    bool is_leader_suspected = false;
     std::optional<NodeId> announced_leader;
     LogBudget log_budget;
     std::deque<CheckpointStep> checkpoint_steps;  // The first may be in flight.
@@ -341,13 +337,17 @@ class EtcdStore::Implementation {
     if (attempt->phase == Phase::kEnded) {
       return;
     }
+    attempt->event_time = Clock::now();
+    if (attempt->phase == Phase::kFollowing &&
+        parse_leader(attempt->leader.value) == parse_leader(leader_.value)) {
+      attempt->leader_timeout.record_contact(attempt->event_time);
+    } else {
+      attempt->leader_timeout.record_new_leader(attempt->event_time);
+    }
     attempt->leader = leader_;
     attempt->log_budget = log_budget_;
-    attempt->event_time = Clock::now();
-    attempt->leader_contact_time = attempt->event_time;
-    attempt->next_probe_time = attempt->leader_contact_time + kFirstProbeDelay;
+    attempt->next_probe_time = attempt->event_time + kFirstProbeDelay;
     attempt->remaining_probe_count = kMinProbeCount;
-    attempt->is_leader_suspected = false;
     changed_.notify_all();
     if (leader_.value == attempt->get_campaign_value()) {
       attempt->phase = Phase::kLeading;
@@ -377,11 +377,10 @@ class EtcdStore::Implementation {
       return Clock::now() + 1h;
     }
     const NodeId leader = parse_leader(attempt.leader.value);
-    Duration timeout = attempt.is_leader_suspected ? kSuspectedLeaderTimeout : kLeaderTimeout;
-    if (leader == NodeId::kNone || leader == self_ || attempt.remaining_probe_count <= 0) {
-      timeout = 0s;
-    }
-    return std::max({attempt.leader_contact_time + timeout + stagger_,
+    const bool is_vacant =
+        leader == NodeId::kNone || leader == self_ || attempt.remaining_probe_count <= 0;
+    const LeaderTimeout& timeout = attempt.leader_timeout;
+    return std::max({(is_vacant ? timeout.get_contact_time() : timeout.get_deadline()) + stagger_,
                      attempt.last_write_time + kCampaignRetryDelay, attempt.first_campaign_time});
   }
 
@@ -389,6 +388,7 @@ class EtcdStore::Implementation {
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {
       const AttemptPointer attempt = attempt_;
+      attempt->leader_timeout.record_check(Clock::now());
       if (!commits_.empty()) {
         Commit commit = std::move(commits_.front());
         commits_.pop_front();
@@ -397,7 +397,8 @@ class EtcdStore::Implementation {
         if (attempt->phase != Phase::kFollowing) {
           changed_.wait_until(lock, time);
         } else if (Clock::now() < attempt->next_probe_time) {
-          changed_.wait_until(lock, std::min(time, attempt->next_probe_time));
+          changed_.wait_until(lock, std::min({time, attempt->next_probe_time,
+                                              Clock::now() + LeaderTimeout::kCheckInterval}));
         } else {
           probe_store(*attempt, lock);
         }

@@ -1,6 +1,7 @@
 """Chooses the export for each connection. Cinder names neither its attachment nor its purpose."""
 
 import hashlib
+import re
 from dataclasses import dataclass
 from typing import Any
 
@@ -24,6 +25,10 @@ class Connection:
 def get_internal_host(host: str) -> str:
     """Returns the name under which Cinder itself connects from `host`, as to upload an image."""
     return "cinder-" + hashlib.sha256(host.encode()).hexdigest()[:16]
+
+
+def is_internal_host(export_host: str) -> bool:
+    return re.fullmatch("cinder-[0-9a-f]{16}", export_host) is not None
 
 
 def count_attachments(volume: Any, host: str) -> int:

@@ -14,7 +14,8 @@ from oslo_config import cfg
 from .api_client import ApiClient, ApiError, ClusterFile, Json
 from .backend import PRIVATE_SNAPSHOT_PREFIX, Backend, NewVolume, ignore_status, list_exports
 from .connections import (EXPORT_HOST_KEY, IS_REPEATED_KEY, describe_connection, get_internal_host,
-                          list_ended_hosts)
+                          is_internal_host, list_ended_hosts)
+from .copies import CopyTracker
 from .failed_creations import start_cleanup
 from .limits import convert_qos_specs
 
@@ -63,6 +64,7 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self.configuration.append_config_values(OPTIONS)
+        self._copies = CopyTracker()
 
     @staticmethod
     def get_driver_options() -> list[Any]:
@@ -135,6 +137,7 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
                 source = objects.Volume.get_by_id(cinder_context.get_admin_context(),
                                                   volume.source_volid)
                 self._backend.delete_snapshot(source.name, PRIVATE_SNAPSHOT_PREFIX + volume.name)
+        self._delete_leftover_exports(volume)
         try:
             self._backend.delete_volume(volume.name)
         except ApiError as error:
@@ -152,6 +155,7 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     @convert_errors()
     def revert_to_snapshot(self, context: Context, volume: Volume, snapshot: Snapshot) -> None:
+        self._delete_leftover_exports(volume)
         self._backend.revert_snapshot(volume.name, snapshot.name)
 
     def snapshot_revert_use_temp_snapshot(self) -> bool:
@@ -167,6 +171,21 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
     def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> None:
         self._backend.clone_volume(src_vref.name, self._describe_new_volume(volume))
 
+    def copy_image_to_volume(self, context: Context, volume: Volume, *arguments: Any,
+                             **options: Any) -> Any:
+        with self._copies.track_image_copy(volume):
+            return super().copy_image_to_volume(context, volume, *arguments, **options)
+
+    def copy_image_to_encrypted_volume(self, context: Context, volume: Volume, *arguments: Any,
+                                       **options: Any) -> Any:
+        with self._copies.track_image_copy(volume):
+            return super().copy_image_to_encrypted_volume(context, volume, *arguments, **options)
+
+    def copy_volume_to_image(self, context: Context, volume: Volume, *arguments: Any,
+                             **options: Any) -> Any:
+        with self._copies.track_image_copy(volume):
+            return super().copy_volume_to_image(context, volume, *arguments, **options)
+
     def validate_connector(self, connector: Json) -> None:
         if not connector.get("host"):
             raise exception.InvalidConnectorException(missing="host")
@@ -176,7 +195,8 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
         connection = describe_connection(volume, connector)
         export = self._backend.create_export(
             volume.name, connection.export_host, is_new=connection.is_new,
-            may_take_over=connection.is_for_instance)
+            # A copy takes the volume from the export that an interrupted copy has left.
+            may_take_over=connection.is_for_instance or bool(self._list_copy_hosts(volume)))
         if connection.is_repeated:
             # Its termination then ends this export instead of the attachment's.
             self._backend.create_export(volume.name, get_internal_host(connector["host"]),
@@ -218,6 +238,21 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def remove_export(self, context: Context, volume: Volume) -> None:
         pass
+
+    def _list_copy_hosts(self, volume: Volume) -> list[str]:
+        """Returns the hosts of the volume's exports if all are for Cinder's own copies. An
+        attachment that was updated during a copy has such an export too."""
+        hosts = [entry["host"] for entry in list_exports(self._backend.get_volume(volume.name))]
+        is_attached = any(entry.attach_status != "reserved" for entry in volume.volume_attachment)
+        return hosts if not is_attached and all(map(is_internal_host, hosts)) else []
+
+    def _delete_leftover_exports(self, volume: Volume) -> None:
+        """A service that crashes during a copy never terminates its connection."""
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            hosts = self._list_copy_hosts(volume)
+            if hosts and not self._copies.has_running_copy(volume):
+                for host in hosts:
+                    self._backend.delete_exports(volume.name, host)
 
     def _describe_export(self, export: Json) -> Json:
         return {"driver_volume_type": "nvmeof",

@@ -42,9 +42,11 @@ def describe_connection(volume: Any, connector: Json) -> Connection:
     host = connector["host"]
     states = {attachment.attach_status for attachment in volume.volume_attachment
               if not attachment.connector}
-    if "reserved" not in states and volume.status not in ATTACHMENT_STATUSES:
-        return Connection(get_internal_host(host), is_for_instance=False, is_new=True)
     is_attached = count_attachments(volume, host) > 0
+    # The reservation of a volume that is attached to `host` is for another host, or is stale.
+    is_reserved = "reserved" in states and not is_attached
+    if not is_reserved and volume.status not in ATTACHMENT_STATUSES:
+        return Connection(get_internal_host(host), is_for_instance=False, is_new=True)
     return Connection(host, is_for_instance=True, is_new=not is_attached and states <= {"reserved"},
                       is_repeated=is_attached and not states)
 

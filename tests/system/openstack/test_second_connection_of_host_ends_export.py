@@ -4,15 +4,20 @@ export.
 import pytest
 
 import raw_nvme
+from cinder_support import INSTANCE_ID
 from harness import make_block, require_condition
 from nvme_support import try_write
 
 
-def test_upload_has_an_export_of_its_own(cloud):
+@pytest.mark.parametrize("has_reservation", [False, True], ids=["plain", "stale_reservation"])
+def test_upload_has_an_export_of_its_own(cloud, has_reservation):
     """An upload needs Glance, so the test sets its status and makes its calls."""
     volume_id = cloud.create_volume()
     attachment = cloud.attach_volume(volume_id, "gateway-1")
     attachment.controller.write(make_block("a"))
+    if has_reservation:  # As a migration that was aborted leaves it.
+        cloud.call("POST", "attachments", {"attachment": {
+            "volume_uuid": volume_id, "instance_uuid": INSTANCE_ID}})
 
     cloud.update_record(volume_id, status="uploading")
     path, body = f"volumes/{volume_id}/action", {"connector": attachment.connector}

@@ -171,7 +171,8 @@ Result<std::uint64_t> inspect_image(const std::filesystem::path& path, const std
   if (expected_format == "qcow2" && is_unchained_overlay(path)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' holds only the changes since an earlier snapshot: chain it with "
-                      "`qemu-img rebase -u`, and flatten it with `qemu-img convert`",
+                      "`qemu-img rebase -u`, and flatten it with `qemu-img convert`; if `qemu-img "
+                      "rebase -b ''` without -u has made it a full image, only convert it",
                       path.string());
   }
   if (const Status status =

@@ -8,6 +8,7 @@
 #include "cli/image_bytes.h"
 #include "cli/image_map.h"
 #include "cli/nbd_reader.h"
+#include "cli/qcow2_header.h"
 #include "cli/qcow2_writer.h"
 #include "gateway/view_reader.h"
 #include "wire/export_name.h"
@@ -65,10 +66,16 @@ class IncrementalCopy {
 
   Result<std::uint64_t> run(ProgressBar& progress) {
     const std::uint64_t size_bytes = source_.newer.size_bytes();
+    bool is_complete = true;  // Every allocated block so far has changed.
     for (std::uint64_t offset = 0; offset < size_bytes; offset += kWindowBytes) {
-      CATENA_ASSIGN_OR_RETURN(
-          const std::vector<Interval> changed,
-          find_clusters(changes_, {offset, std::min(offset + kWindowBytes, size_bytes)}, true));
+      const Interval window{offset, std::min(offset + kWindowBytes, size_bytes)};
+      CATENA_ASSIGN_OR_RETURN(const std::vector<Interval> changed,
+                              find_clusters(changes_, window, true));
+      if (is_complete) {
+        CATENA_ASSIGN_OR_RETURN(const std::vector<Interval> data,
+                                find_clusters(newer_, window, false));
+        is_complete = subtract_ranges(data, changed, window.end).empty();
+      }
       for (const Interval range : changed) {
         CATENA_RETURN_IF_ERROR(range.end - range.begin < kMinMappedBytes ? queue_reads(range)
                                                                          : copy_long_range(range));
@@ -77,6 +84,11 @@ class IncrementalCopy {
     }
     CATENA_RETURN_IF_ERROR(finish_reads());
     CATENA_RETURN_IF_ERROR(writer_.finish());
+    if (is_complete) {
+      CATENA_RETURN_IF_ERROR(extend_qcow2_header(
+          path_, {.extensions = {
+                      {Qcow2Extension::kOverlay, std::string(Qcow2Header::kCompleteOverlay)}}}));
+    }
     CATENA_RETURN_IF_ERROR(verify_file());
     return read_bytes_;
   }

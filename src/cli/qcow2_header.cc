@@ -104,6 +104,7 @@ Status extend_qcow2_header(const std::filesystem::path& path, Qcow2Header additi
 bool is_unchained_overlay(const std::filesystem::path& path) {
   const std::optional<Qcow2Header> header = read_qcow2_header(path);
   if (!header || !header->extensions.contains(Qcow2Extension::kOverlay) ||
+      header->get_extension(Qcow2Extension::kOverlay) == Qcow2Header::kCompleteOverlay ||
       !header->backing_name.empty()) {
     return false;
   }

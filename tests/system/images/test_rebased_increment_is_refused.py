@@ -1,0 +1,48 @@
+"""`qemu-img rebase -b ''` turns an increment into a full image, which `volume import` accepts."""
+import pytest
+
+from cluster import GIB, run_program
+from harness import BLOCK_SIZE, make_block
+
+
+def write_snapshot(cluster, snapshot, offsets):
+    with cluster.connect("v") as handle:
+        for offset in offsets:
+            handle.pwrite(make_block(snapshot), offset)
+    cluster.run_command("snapshot", "create", f"v@{snapshot}")
+
+
+@pytest.mark.parametrize("base_offsets", [[], [0, 3 * GIB]], ids=["empty", "overwritten"])
+def test_increment_that_needed_nothing_of_its_base_is_imported(cluster, work_directory,
+                                                               base_offsets):
+    cluster.create_volume("v", "4G")
+    write_snapshot(cluster, "a", base_offsets)
+    write_snapshot(cluster, "b", [0, 3 * GIB])
+    increment = work_directory / "b.qcow2"
+    cluster.run_command("snapshot", "export", "v@a", work_directory / "a.qcow2")
+    cluster.run_command("snapshot", "export", "v@b", increment, "--since", "a",
+                        "--backing", "a.qcow2")
+    run_program("qemu-img", "rebase", "-b", "", increment)
+
+    cluster.run_command("volume", "import", "restored", increment)
+
+    run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", cluster.get_nbd_uri("restored"),
+                cluster.get_nbd_uri("v@b"))
+
+
+@pytest.mark.parametrize("is_clone", [False, True], ids=["volume", "clone"])
+@pytest.mark.parametrize("unchanged_offset", [BLOCK_SIZE, 3 * GIB])
+def test_unchained_increment_that_lacks_one_block_is_refused(cluster, work_directory,
+                                                             unchanged_offset, is_clone):
+    cluster.create_volume("parent" if is_clone else "v", "4G")
+    with cluster.connect("parent" if is_clone else "v") as handle:
+        handle.pwrite(make_block("p"), unchanged_offset)
+    if is_clone:
+        cluster.run_command("snapshot", "create", "parent@base")
+        cluster.run_command("volume", "clone", "parent@base", "v")
+    write_snapshot(cluster, "a", [0])
+    write_snapshot(cluster, "b", [0])
+    increment = work_directory / "b.qcow2"
+    cluster.run_command("snapshot", "export", "v@b", increment, "--since", "a")
+
+    assert "holds only the changes" in cluster.run_failing("volume", "import", "r", increment)

@@ -79,14 +79,24 @@ Status check_not_container(std::ifstream& file, const std::filesystem::path& pat
   return {};
 }
 
-Status check_self_contained(const nlohmann::json& image, const std::filesystem::path& path) {
+// QEMU opens no other extent for such a file. With a capacity of 0 it follows the descriptor.
+bool is_sparse_vmdk_extent(std::ifstream& file) {
+  constexpr std::uint64_t kCapacityOffset = 12;
+  return read_bytes(file, 0, 4) == "KDMV" && read_big_endian(file, kCapacityOffset, 8) != 0;
+}
+
+Status check_self_contained(const nlohmann::json& image, std::ifstream& file,
+                            const std::filesystem::path& path) {
   using Pointer = nlohmann::json::json_pointer;
   const nlohmann::json extents =
       image.value(Pointer("/format-specific/data/extents"), nlohmann::json::array());
+  // qemu-img replaces the bytes of a name that are not UTF-8, so that name equals no path.
+  const auto is_other_file = [&path](const auto& extent) {
+    return extent["filename"] != path.string();
+  };
   if (image.contains("backing-filename") ||
       image.contains(Pointer("/format-specific/data/data-file")) ||
-      std::ranges::any_of(
-          extents, [&path](const auto& extent) { return extent["filename"] != path.string(); })) {
+      (!is_sparse_vmdk_extent(file) && std::ranges::any_of(extents, is_other_file))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' refers to other files: flatten it with `qemu-img convert` first",
                       path.string());
@@ -167,7 +177,7 @@ Result<std::uint64_t> inspect_image(const std::filesystem::path& path, const std
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' is a differencing VHD: merge it with its parent first", path.string());
   }
-  CATENA_RETURN_IF_ERROR(check_self_contained(image, path));
+  CATENA_RETURN_IF_ERROR(check_self_contained(image, file, path));
   if (expected_format == "qcow2" && is_unchained_overlay(path)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' holds only the changes since an earlier snapshot: chain it with "

@@ -1,6 +1,7 @@
 #include "cli/qemu_img.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -49,6 +50,15 @@ void erase_warnings(std::string& output) {
   }
 }
 
+// JSON holds only UTF-8. Another `path` is named by a descriptor that stays open for qemu-img.
+std::string get_utf8_path(const std::filesystem::path& path) {
+  const std::string replaced =
+      nlohmann::json(path).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const std::string name = nlohmann::json::parse(replaced);
+  const int descriptor = name == path.string() ? -1 : open(path.c_str(), O_PATH);
+  return descriptor < 0 ? name : fmt::format("/proc/self/fd/{}", descriptor);
+}
+
 }  // namespace
 
 std::string get_image_name(const std::filesystem::path& path, const std::string& format) {
@@ -56,10 +66,11 @@ std::string get_image_name(const std::filesystem::path& path, const std::string&
     return path;
   }
   // By default the size of most VHDs follows from their geometry, which is rounded down.
-  const nlohmann::json options = {
-      {"force_size_calc", "current_size"},
-      {"file", {{"driver", is_block_file(path) ? "host_device" : "file"}, {"filename", path}}}};
-  return "json:" + options.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const nlohmann::json options = {{"force_size_calc", "current_size"},
+                                  {"file",
+                                   {{"driver", is_block_file(path) ? "host_device" : "file"},
+                                    {"filename", get_utf8_path(path)}}}};
+  return "json:" + options.dump();
 }
 
 void forward_termination_signals() {

@@ -133,6 +133,15 @@ void add_list_command(CLI::App& group) {
   });
 }
 
+// An earlier deletion may not have reached the chain. This one names a host that no export can
+// have, and uses a client of its own, so that it does not count as the command's change.
+Status wait_for_earlier_deletions(const ClusterConfig& cluster, admin::Request request) {
+  request.mutable_delete_nvme_export()->set_host("~");
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  CATENA_RETURN_IF_ERROR(client.call(std::move(request)));
+  return {};
+}
+
 void add_delete_command(CLI::App& group) {
   const AdminCommand command(group, "delete",
                              "Delete an export, which closes its connections and ends its writes");
@@ -142,15 +151,15 @@ void add_delete_command(CLI::App& group) {
     CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume,
                             get_volume(context.client, deletion->name()));
     request.set_expected_id(volume.id());
-    // Also without an export, because an earlier deletion may not have reached the chain.
-    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
     const std::string source = format_source(volume.name(), deletion->snapshot());
     if (std::ranges::none_of(volume.nvme_exports(), [=](const admin::NvmeExportInfo& info) {
           return info.host() == deletion->host() && info.snapshot() == deletion->snapshot();
         })) {
+      CATENA_RETURN_IF_ERROR(wait_for_earlier_deletions(context.cluster, request));
       return make_error(ErrorCode::kNotFound, "'{}' has no export to host '{}'", source,
                         deletion->host());
     }
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
     context.report(response,
                    fmt::format("Deleted the export of {} to {}", source, deletion->host()));
     return {};

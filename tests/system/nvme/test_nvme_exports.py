@@ -68,7 +68,8 @@ def test_commands_and_api_manage_exports_and_refuse_bad_input(cluster):
     assert "invalid host name" in cluster.run_failing("nvme", "create", "v", "a b")
     assert "invalid host_nqn" in cluster.run_failing("nvme", "create", "v", "b", "--host-nqn", "x")
     assert "does not exist" in cluster.run_failing("nvme", "create", "w", "host1")
-    assert "no export to host 'b'" in cluster.run_failing("nvme", "delete", "v", "b")
+    error = cluster.run_failing("nvme", "delete", "v", "b")
+    assert "no export to host 'b'" in error and "outcome unknown" not in error
 
     api = AdminApi(cluster)
     statuses = [api.send("PUT", f"/v1/volumes/v/nvme-exports/h{index}", {}).status

@@ -10,6 +10,7 @@ from .api_client import Json
 # Cinder stores the connector with an attachment, and passes it again to end the connection.
 EXPORT_HOST_KEY = "catena_export_host"
 IS_REPEATED_KEY = "catena_is_repeated"
+FORMER_HOSTS_KEY = "catena_former_hosts"  # Separated by spaces.
 ATTACHMENT_STATUSES = {"reserved", "attaching", "in-use", "detaching"}
 
 
@@ -51,8 +52,33 @@ def describe_connection(volume: Any, connector: Json) -> Connection:
                       is_repeated=is_attached and not states)
 
 
+def list_former_hosts(volume: Any) -> list[str]:
+    """Returns the hosts of the attachment that a connection may update. Cinder overwrites its
+    connector without terminating it, and updates only a volume's single attachment."""
+    if len(volume.volume_attachment) != 1:
+        return []
+    connector = volume.volume_attachment[0].connector
+    if not connector:
+        return []
+    return sorted({connector["host"], *connector.get(FORMER_HOSTS_KEY, "").split()})
+
+
 def list_ended_hosts(volume: Any, connector: Json, export_hosts: list[str]) -> list[str]:
     """Returns the hosts of the exports that end with the connection."""
+    former_hosts = connector.get(FORMER_HOSTS_KEY, "").split()
+    return list_current_hosts(volume, connector, export_hosts) + [
+        name for host in former_hosts if count_attachments(volume, host) == 0
+        for name in list_attachment_hosts(volume, host, export_hosts)]
+
+
+def list_attachment_hosts(volume: Any, host: str, export_hosts: list[str]) -> list[str]:
+    """Includes the export of a repeated connection, unless a copy may be using that."""
+    internal_host = get_internal_host(host)
+    is_unused = internal_host in export_hosts and volume.status in ATTACHMENT_STATUSES
+    return [host, internal_host] if is_unused else [host]
+
+
+def list_current_hosts(volume: Any, connector: Json, export_hosts: list[str]) -> list[str]:
     host = connector["host"]
     internal_host = get_internal_host(host)
     if EXPORT_HOST_KEY in connector:
@@ -65,4 +91,4 @@ def list_ended_hosts(volume: Any, connector: Json, export_hosts: list[str]) -> l
         return [internal_host]
     if count_attachments(volume, host) > 1:
         return []  # Another one still uses the export.
-    return [host, internal_host] if internal_host in export_hosts else [host]
+    return list_attachment_hosts(volume, host, export_hosts)

@@ -13,8 +13,8 @@ from oslo_config import cfg
 
 from .api_client import ApiClient, ApiError, ClusterFile, Json
 from .backend import PRIVATE_SNAPSHOT_PREFIX, Backend, NewVolume, ignore_status, list_exports
-from .connections import (EXPORT_HOST_KEY, IS_REPEATED_KEY, describe_connection, get_internal_host,
-                          is_internal_host, list_ended_hosts)
+from .connections import (EXPORT_HOST_KEY, FORMER_HOSTS_KEY, IS_REPEATED_KEY, describe_connection,
+                          get_internal_host, is_internal_host, list_ended_hosts, list_former_hosts)
 from .copies import CopyTracker
 from .failed_creations import start_cleanup
 from .limits import convert_qos_specs
@@ -202,6 +202,8 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
             self._backend.create_export(volume.name, get_internal_host(connector["host"]),
                                         may_take_over=False)
             connector[IS_REPEATED_KEY] = "true"
+        if connection.is_for_instance and (former_hosts := list_former_hosts(volume)):
+            connector[FORMER_HOSTS_KEY] = " ".join(former_hosts)
         connector[EXPORT_HOST_KEY] = connection.export_host
         return self._describe_export(export)
 

@@ -56,3 +56,14 @@ def test_instance_writes_after_cinder_has_connected(cloud, cinder_host):
     require_condition(cloud.get_volume(volume_id)["status"] == "in-use", "the volume is detached")
 
     assert try_write(attachment.controller, make_block("b")) == "ok"
+
+
+def test_upload_continues_after_a_detach_on_its_host(cloud):
+    volume_id = cloud.create_volume()
+    attachment = cloud.attach_volume(volume_id, "gateway-1")
+    cloud.update_record(volume_id, status="uploading")
+    reply = cloud.call("POST", f"volumes/{volume_id}/action",
+                       {"os-initialize_connection": {"connector": attachment.connector}})
+    attachment.detach()
+    assert [export["subsystem_nqn"] for export in cloud.cluster.run_json("nvme", "list")] == [
+        reply["connection_info"]["data"]["target_nqn"]]

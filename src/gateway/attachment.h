@@ -99,6 +99,11 @@ class Attachment {
   virtual void write(std::uint64_t offset, Buffer data, Completion completion) = 0;
   // Deallocates the whole blocks of the range. All of it then reads as zero.
   virtual void zero(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
+  // Like zero, for a further range of the same command. The rate limits count only the first.
+  virtual void zero_further_range(std::uint64_t offset, std::uint64_t length,
+                                  Completion completion) {
+    zero(offset, length, std::move(completion));
+  }
   // Like a write of `length` zero bytes: the blocks are allocated.
   virtual void write_zeroes(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
   // A `max_range_count` other than 0 ends the query after that many allocated ranges.

@@ -126,6 +126,12 @@ void VolumeAttachment::zero(std::uint64_t offset, std::uint64_t length, Completi
   submit_write(RequestKind::kZero, {offset, offset + length}, {}, std::move(completion));
 }
 
+void VolumeAttachment::zero_further_range(std::uint64_t offset, std::uint64_t length,
+                                          Completion completion) {
+  ++prepaid_zero_count_;
+  zero(offset, length, std::move(completion));
+}
+
 void VolumeAttachment::write_zeroes(std::uint64_t offset, std::uint64_t length,
                                     Completion completion) {
   submit_write(RequestKind::kWrite, {offset, offset + length}, {}, std::move(completion));
@@ -150,6 +156,10 @@ void VolumeAttachment::submit_write(RequestKind kind, Interval range, Buffer dat
 void VolumeAttachment::submit_request(GuestRequest request) {
   ++request_count_;
   request.attachment = this;
+  if (request.kind == RequestKind::kZero && !request.is_prepaid && prepaid_zero_count_ > 0) {
+    --prepaid_zero_count_;
+    request.is_prepaid = true;
+  }
   request.is_prepaid |= std::exchange(prepaid_bytes_, 0) >=
                         request.remaining_range.end - request.remaining_range.begin;
   if (request.is_write()) {

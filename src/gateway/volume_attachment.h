@@ -30,6 +30,8 @@ class VolumeAttachment : public Attachment {
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void write(std::uint64_t offset, Buffer data, Completion completion) override;
   void zero(std::uint64_t offset, std::uint64_t length, Completion completion) override;
+  void zero_further_range(std::uint64_t offset, std::uint64_t length,
+                          Completion completion) override;
   void write_zeroes(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void query_allocation(std::uint64_t offset, std::uint64_t length, std::uint32_t max_range_count,
                         Completion completion) override;
@@ -69,6 +71,7 @@ class VolumeAttachment : public Attachment {
   Callback close_callback_;
   Timer close_timer_;
   std::uint64_t prepaid_bytes_ = 0;
+  std::size_t prepaid_zero_count_ = 0;  // A clone may submit a request after it has queued it.
   IoStatus acquisition_status_ = IoStatus::kOk;  // From prepare_transfer, for the next write.
   bool is_acquisition_awaited_ = false;          // That write has not started by other means.
   Timer preparation_timer_;

@@ -289,11 +289,13 @@ void IoQueue::start_deallocation(std::uint16_t tag, Buffer ranges,
     const Interval range = get_byte_range(sectors.first_sector, sectors.sector_count);
     if (sectors.sector_count != 0) {
       ++request.running_count;
+      const auto zero =
+          request.range.end == 0 ? &Attachment::zero : &Attachment::zero_further_range;
       request.range.end += range.end - range.begin;
-      set_.get_attachment().zero(range.begin, range.end - range.begin,
-                                 [this, tag, shared_memory](const IoResult& result) {
-                                   finish_part(tag, result, 0, std::nullopt);
-                                 });
+      (set_.get_attachment().*zero)(range.begin, range.end - range.begin,
+                                    [this, tag, shared_memory](const IoResult& result) {
+                                      finish_part(tag, result, 0, std::nullopt);
+                                    });
     }
   }
   set_.handle_memory_released();

@@ -23,6 +23,19 @@ TEST(IdentifyTest, FullQueuesOfALimitedVolumeDrainWithinTheHostsTimeout) {
   }
 }
 
+// See the known issues in README.md. A fix makes this test fail.
+TEST(IdentifyTest, FullQueueOfAVolumeWithAVeryLowLimitStillOutlastsTheHostsTimeout) {
+  proto::VolumeSpec volume;
+  volume.set_iops_limit(4);
+  volume.set_bandwidth_limit(32 * kKiB);
+  const ControllerIdentity identity{.limits = choose_queue_limits(volume)};
+  const Buffer data = encode_identify_data(IdentifyKind::kController, 0, identity, volume).value();
+  const std::uint64_t command_count = std::to_integer<unsigned>(data.data()[514]);  // MAXCMD
+  EXPECT_GT(command_count, volume.iops_limit() * kHostTimeoutSeconds);
+  EXPECT_GT(command_count * identity.limits.transfer_size,
+            volume.bandwidth_limit() * kHostTimeoutSeconds);
+}
+
 TEST(IdentifyTest, UnlimitedVolumeHasTheLargestQueues) {
   const QueueLimits limits = choose_queue_limits({});
   EXPECT_EQ(limits.io_queue_count, kMaxIoQueueCount);

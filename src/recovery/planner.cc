@@ -202,11 +202,12 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumeP
   ReplicaList leaving = select_replicas(volume, [&](const Replica& replica) {
     return volume.is_full(replica) && zone.is_present(replica) && !contains(members, replica);
   });
-  // Of several that leave, the one whose replacement is full goes first.
+  // Of several that leave, a discarded one goes first, then the one whose replacement is full.
   std::ranges::sort(leaving, {}, [&](const Replica* replica) {
     const Replica* successor =
         replica->move ? volume.find_replica(replica->move->destination) : nullptr;
-    return std::tuple(successor != nullptr && volume.is_full(*successor), replica);
+    return std::tuple(replica->is_discarded(), successor != nullptr && volume.is_full(*successor),
+                      replica);
   });
   for (const Replica* replica : leaving) {
     if (full_count < count_required_copies(*replica, plan)) {

@@ -19,7 +19,7 @@ The rounds ran on 16 cores beside other work, at load averages of 150 to 1,300. 
 | `test_exhausted_store_with_two_snapshots.py` | Round 3: the expected failure passed. A copy of its setup hung for 600 s | The state in which the stores of 0.3.0 fail varies | It opens an archive |
 | `test_sub_block_trims_destroy_stores.py` | A run of CI, and 2 of 7 | The same, and [a bug](full-store-outside-its-chain.md) in one of these states | That state is an archive |
 | `test_snapshots_and_clones_survive[site-restart]` | Round 3, at a load of 1,170 | A snapshot command got no answer. The servers took 56 s to register | None |
-| `test_only_a_volume_that_outgrows_every_server_gets_enospc` | Round 3 | **Unknown.** Some copies shared a rack for 120 s. It passed 80 repetitions, in some of which copies shared a rack for seconds | None |
+| `test_only_a_volume_that_outgrows_every_server_gets_enospc` | Round 3 | Some copies shared a rack for 120 s. Probably [the limit on moves](spread-waited-for-the-move-limit.md) | That bug's fix |
 | `test_guest_migrates_between_and_within_hosts` | Round 3 | **Unknown.** After a migration the guest did not answer a command that uses no disk. Perhaps [QEMU corrupted it](corrupt-migrated-guest.md) | None |
 | Two starts of a cluster | A run of CI | **Unknown.** One node of each ended within the same second, without a log line | None |
 

@@ -68,6 +68,10 @@ void MoveTable::start_move(Volume& volume, ServerIndex source, const Move& move)
     TimePoint& limit_time = rate_limit_times_.try_emplace(volume.id, zone_.now).first->second;
     limit_time = std::min<TimePoint>(limit_time + kMoveInterval,
                                      zone_.now + (int{kCopyCount} * kMoveInterval));
+  } else if (const auto limit = rate_limit_times_.find(volume.id);
+             move.kind == MoveKind::kRelief && limit != rate_limit_times_.end()) {
+    // It may put two copies in one rack, and the move that separates them must not have to wait.
+    limit->second -= kMoveInterval;
   }
   zone_.refresh_volume(volume);
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 #include <tuple>
 
@@ -93,6 +94,31 @@ TEST(SchedulerTest, ScrubContinuesWhileOtherVolumesAreDegraded) {
   simulation.run_for(1min);
   // Each volume has lost at most one of its three replicas.
   EXPECT_GT(simulation.get_measurements().scrub_count, 2 * FlowOptions().volume_count);
+}
+
+// Its neighbors leave their rack whenever the volume grows, and return whenever it pauses.
+TEST(SpreadTest, CopiesSeparateSoonAfterAVolumeHasGrownInBursts) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    FlowSimulation simulation({.server_count = 9,
+                               .rack_count = 3,
+                               .volume_count = 49,
+                               .capacity_bytes = 48 * kMiB,
+                               .usage = 0.42,
+                               .size_sigma = 0.01,
+                               .writes_per_second = 0,
+                               .settings = {.server_bandwidth = 4 * kMiB},
+                               .seed = seed});
+    std::mt19937 random(seed);
+    simulation.run_for(10s + (random() % 1000) * 1ms);
+    for (int count = 0; count < 200 && !simulation.has_failing_writes(1); ++count) {
+      simulation.set_growth_rate(1, random() % 4 == 0 ? 0 : 2.0 * kMiB);
+      simulation.run_for((random() % 2000) * 1ms);
+    }
+    simulation.set_growth_rate(1, 0);
+    simulation.run_for(1min);
+    EXPECT_EQ(simulation.get_scheduler().get_status().spread.survivable_rack_count, 2)
+        << "seed=" << seed;
+  }
 }
 
 }  // namespace

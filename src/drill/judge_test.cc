@@ -289,5 +289,20 @@ TEST(HtmlReportTest, StartsWithTheVerdictAndNamesAnUnfinishedHeal) {
               testing::AllOf(testing::HasSubstr("FAILED"), testing::HasSubstr("never finished")));
 }
 
+TEST(JudgeTest, MissedBlocksAreUnknownOnlyAfterAnElectionThatFollowsTheFault) {
+  for (const std::size_t election_second : {kHealSecond - 1, kHealSecond + 5}) {
+    DrillRecord record = make_record(FaultKind::kPartition);
+    record.outage->missed_bytes = 100;
+    for (std::size_t second = 0; second < kEndSecond; ++second) {
+      record.observations.statuses[second].status.mutable_config()->set_term(
+          second < election_second ? 1 : 2);
+    }
+    const std::vector<Check> checks = judge_drill(record);
+    const Check& check = *std::ranges::find(checks, "copied_bytes", &Check::key);
+    EXPECT_FALSE(check.is_passed);
+    EXPECT_EQ(check.is_applicable, election_second < kHealSecond);
+  }
+}
+
 }  // namespace
 }  // namespace catena::drill

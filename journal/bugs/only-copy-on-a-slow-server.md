@@ -21,7 +21,9 @@ The same run then had 8 volumes at one copy after 30 s, and none after 50 s.
 **Wrong guesses.** The new order and rate of the rejoins; an election during the heal; stores that are 82% full; a source that is merely held down, or has 8 to 50 times
 slower processors or a slow disk. Each of these healed in the simulator.
 
-**What remains.** A source whose round trip to the leader stays above 3 s never holds a valid grant. A longer grant would lengthen the pause after every election.
+**What remains.** A source whose round trip to the leader stays above 3 s never holds a valid grant. A longer grant would lengthen the pause after every election
+(`KnownIssueServerWhoseHeartbeatsTakeThreeSecondsSendsNoCopy`). The stalls of quiet volumes in [an earlier run](../reports/where-the-time-goes.md) were not reproduced: five such zones, 82% full, had
+slow links, disks or processors on one or two hosts from before a cut of 45 s.
 The 1,000 volumes with two copies are by design: a server that is held down is awaited until it is drained or replaced.
 
 **Tests.** `SlowHeadDoesNotRejectTheServersThatRejoinItsOnlyCopy` in `sim/capacity/heal_test.cc`, and `FormerMembersRejoinTheOnlyCopyOnAServerThatAnswersAfterSeconds` in `sim/cluster/slow_source_test.cc`.

@@ -38,7 +38,7 @@ No read was wrong and no request failed, in 90 million with each version.
 | 90% of the volumes have three copies after the heal | 38 s | 22 s | 14 s, as in the first table | The leader's thread was about 90% busy in both |
 | 45 returning machines have 98% of the bytes that they copied until the end | 52, 61, 63 s | 52, 57, 69 s | | Moves off slow servers continued throughout. The last machine of the second run lost 60% of its cores |
 
-The stall of single volumes cannot be told from their backlog. Neither zone had three copies of every volume at the end: about 1,200 and 1,000 lacked one, and in the second run **about 100 had one copy for the last 50 s**. We do not know why.
+The stall of single volumes cannot be told from their backlog. Neither zone had three copies of every volume at the end: about 1,200 and 1,000 lacked one, and in the second run **about 100 had one copy for the last 50 s**. The simulator later showed [a likely cause](../bugs/only-copy-on-a-slow-server.md).
 
 | Share of a machine's four cores, before the cut: 0.3.0; 0.4.0 | Storage | Client |
 |---|---|---|

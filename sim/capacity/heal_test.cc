@@ -33,6 +33,22 @@ TEST(HealTest, RequestToAnIdleChainWithARestartedMemberDoesNotWaitForTheStallThr
   EXPECT_LT(result.heal_time.value_or(1h), 15s);
 }
 
+// The returned servers have been replaced, so replicas move back to them.
+TEST(HealTest, KnownIssueRebalancingAfterALongOutageKeepsTheLatencyHigh) {
+  StormOptions options{.zone = {.server_count = 12,
+                                .settings = {{"recovery.replace_delay", "3s"},
+                                             {"recovery.correlated_replace_delay", "3s"}}},
+                       .load = {.volumes_per_server = 130, .requests_per_server = 60},
+                       .share = 0.25,
+                       .fault_duration = 30s,
+                       .heal_timeout = 25s};
+  ProcessorCosts& costs = options.zone.costs;
+  for (Duration* cost : {&costs.iteration, &costs.message, &costs.kibibyte, &costs.connection}) {
+    *cost *= 20;
+  }
+  EXPECT_GT(run_storm(options).latency_time.value_or(1h), 15s);
+}
+
 // With this failure timeout, as in a starved zone, the leader leaves the change to the slow head.
 TEST(HealTest, SlowHeadDoesNotRejectTheServersThatRejoinItsOnlyCopy) {
   World world(1);

@@ -69,6 +69,20 @@ TEST_F(SlowSourceTest, FormerMembersRejoinTheOnlyCopyOnAServerThatAnswersAfterSe
   EXPECT_EQ(get_cluster_status(*cluster_).volumes().by_copy_count(3), 1);
 }
 
+// Each grant is valid for 3 s from a heartbeat that is older when it arrives.
+TEST_F(SlowSourceTest, KnownIssueServerWhoseHeartbeatsTakeThreeSecondsSendsNoCopy) {
+  const std::vector<NodeId> chain = start_with_volume();
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write(kFirstBlock);
+  delay_messages(chain[0], 3200ms);
+  start_servers();
+  world_.run_for(2min);
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().by_copy_count(1), 1);
+  links_.delay = 0ns;
+  wait_until_healthy(*cluster_);
+}
+
 TEST_F(SlowSourceTest, CopyFinishesIfTheReadsOfEverySourceOutlastTheFetchTimeout) {
   start_copy_from_slow_disks();
   // A source that yields to guests sends one block at a time.

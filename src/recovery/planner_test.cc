@@ -166,6 +166,23 @@ TEST_F(PlannerTest, KnownIssueTransfersWithoutAGrantCanExceedTheSmallestZoneBudg
   EXPECT_GT(5 * scheduler_.get_ungranted_bandwidth(), 32 * kKiB);
 }
 
+TEST_F(PlannerTest, KnownIssueUnrecordedReplicaAtTheGapLimitKeepsTheOnlySpareServerOut) {
+  scheduler_.set_settings({.limits = {.max_gap_count = 1}});
+  add_member(1);
+  proto::ReplicaStatus status = make_status(kEpoch);
+  status.set_last_index(20);
+  scheduler_.update_replica(get_node(1), status);
+  scheduler_.update_replica(get_node(2), make_status(0, {1, 9}));
+  for (std::uint32_t number = 3; number <= 5; ++number) {
+    set_server(number, false);
+  }
+  const RecoveryDecisions decisions = schedule();
+  EXPECT_THAT(decisions.chain_requests, IsEmpty());
+  EXPECT_THAT(decisions.grants, IsEmpty());
+  EXPECT_THAT(decisions.deletions, IsEmpty());
+  EXPECT_FALSE(scheduler_.plan_urgent_chain(kVolume, std::vector{get_node(1)}));
+}
+
 TEST_F(PlannerTest, NewCopyAvoidsAnUnrecordedReplicaAtTheGapLimitOnAReplacedDisk) {
   scheduler_.set_settings({.limits = {.max_gap_count = 1}});
   add_member(1);

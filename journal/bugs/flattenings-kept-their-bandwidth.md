@@ -16,6 +16,7 @@ used the last heartbeat, without the steps since then. Code review added that th
 **Options.** Skipping the clones of volumes that the leader knows to be unavailable misses a gateway that is cut off, and stops a clone that no longer needs its parent.
 Having the members refuse a fill was not built: a guest's write of a sector uses the same operation and may use the reserve, and the head learns
 of the other members' space only with their next commit message. So the reserve rests on the leader's account, and a new leader does not know the last second's steps of the old one.
+That [did not suffice](late-flatten-steps.md), and the members now refuse.
 
 **Cost.** One more round trip at the start of a flattening. Large numbers of them advance together instead of 64 at a time.
 

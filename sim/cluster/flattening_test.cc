@@ -116,6 +116,27 @@ TEST_F(FlatteningTest, FlatteningsLeaveTheReserve) {
   EXPECT_THAT(get_wait_reasons(), HasSubstr("less than 8%"));
 }
 
+TEST_F(FlatteningTest, StepsThatAPausedGatewayRunsLateLeaveTheReserve) {
+  constexpr int kCloneCount = 12;
+  start_with_clone({.server_count = 3,
+                    .rack_count = 3,
+                    .capacity_blocks = 8 * kImageBlocks,
+                    .zone_bandwidth = kGiB,
+                    .server_bandwidth = kGiB});
+  create_clones("web", kCloneCount);
+  ASSERT_EQ(execute_request("pause_recovery {}"), "");
+  for (int index = 0; index < kCloneCount; ++index) {
+    start_flattening(fmt::format("web{}", index));
+  }
+  world_.run_for(3s);
+  cluster_->get_node(kFirstGateway).process->get_loop().pause(30s);
+  ASSERT_EQ(execute_request("resume_recovery {}"), "");
+  world_.run_for(60s);
+  const double free_fraction = get_cluster_status(*cluster_).space().lowest_free_fraction();
+  EXPECT_LT(free_fraction, 0.08);
+  EXPECT_GE(free_fraction, 0.05);
+}
+
 TEST_F(FlatteningTest, FlatteningFitsTheBudgetOfAHostWithSeveralServers) {
   start_with_clone(
       {.server_count = 6, .rack_count = 1, .servers_per_host = 6, .zone_bandwidth = kGiB});

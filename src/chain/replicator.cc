@@ -184,6 +184,11 @@ bool Replicator::may_allocate() const {
   return may_allocate_locally() && may_successors_allocate();
 }
 
+bool Replicator::is_credit_above_reserve() const {
+  return context_.ledger.is_credit_above_reserve() &&
+         (!successor_state_ || successor_state_->may_allocate == 1);
+}
+
 // A member that lacks blocks leaves its chain at the reserve, so guests never see its ENOSPC.
 bool Replicator::may_allocate_locally() const {
   return context_.ledger.may_allocate() || account_.has_missing_blocks();
@@ -429,6 +434,9 @@ void Replicator::send_commit(CommitNeed need) {
                                  ? kSingleHop
                                  : static_cast<std::uint8_t>(need == CommitNeed::kUrgent),
                 .is_space_expected = static_cast<std::uint8_t>(is_space_expected())};
+  if (commit.may_allocate != 0 && !is_credit_above_reserve()) {
+    commit.may_allocate = kOnlyInReserve;
+  }
   if (successor_state_) {
     commit.credit_limit = std::min(commit.credit_limit, successor_state_->credit_limit);
     commit.probe_number = successor_state_->probe_number;

@@ -75,6 +75,8 @@ class Replicator {
   void release_credit();
   // Returns whether every member had free capacity when it last answered.
   [[nodiscard]] bool may_allocate() const;
+  // The same for whether no member's credit extended into its reserve.
+  [[nodiscard]] bool is_credit_above_reserve() const;
   // The same for whether any member had no space for another trim; see ReplicaLog::refuses_trims.
   [[nodiscard]] bool refuses_trims() const {
     return log_.refuses_trims() || (successor_state_ && successor_state_->refuses_trims != 0);

@@ -217,8 +217,14 @@ bool Sequencer::try_append_fill(QueuedRequest& queued) {
     reject(queued, ReplyStatus::kRetryLater);
     return true;
   }
+  // The probe and the lookup run in parallel.
+  const bool must_leave_reserve = queued.request.must_leave_reserve != 0;
+  const bool awaits_probe = must_leave_reserve && !replicator_.is_space_known(queued.space_probe);
   if (!queued.unwritten_blocks) {
     start_fill_lookup(queued);
+    return false;
+  }
+  if (awaits_probe) {
     return false;
   }
   if (!*queued.unwritten_blocks) {
@@ -231,11 +237,21 @@ bool Sequencer::try_append_fill(QueuedRequest& queued) {
     if (!ownership_.try_end_sessions()) {
       return false;
     }
+    if (must_leave_reserve && !replicator_.is_credit_above_reserve()) {
+      count_probe("chain.fill_refused_at_reserve");
+      reject(queued, ReplyStatus::kNoSpace);
+      return true;
+    }
     if (!replicator_.may_allocate()) {
       return try_reject_for_space(queued);
     }
-    if (!replicator_.has_credit(block_count)) {
+    // The members do not count standing credit against their reserves until it is requested.
+    if (!replicator_.has_credit(block_count) ||
+        (must_leave_reserve && !replicator_.has_requested_credit())) {
       replicator_.request_credit(block_count, queued_blocks_);
+      return false;
+    }
+    if (must_leave_reserve && replicator_.is_credit_request_pending()) {
       return false;
     }
     count_probe("chain.fill_appended");

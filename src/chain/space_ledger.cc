@@ -133,6 +133,7 @@ SpaceCredit::~SpaceCredit() {
 
 void SpaceCredit::start_round() {
   set_unused(0);
+  is_requested_ = false;
   consumed_ = 0;
   ledger_.update_waiter(*this, 0);
 }
@@ -145,6 +146,7 @@ void SpaceCredit::consume(std::uint64_t block_count) {
 void SpaceCredit::set_unused(std::uint64_t block_count) {
   CATENA_CHECK(get_unused() <= ledger_.unused_credit_, "volume={} has unused_credit={} of total={}",
                account_.volume_, get_unused(), ledger_.unused_credit_);
+  ledger_.requested_credit_ += is_requested_ ? block_count - get_unused() : 0;
   ledger_.unused_credit_ += block_count - std::exchange(account_.unused_credit_, block_count);
   account_.update_claim(account_.claim_.reserved_blocks);
 }
@@ -161,6 +163,9 @@ bool SpaceCredit::has_space_for_first_block(SpaceLimit limit) const {
 bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t minimum,
                          std::uint64_t uncommitted_blocks, SpaceLimit limit) {
   const std::uint64_t unused = get_unused();
+  if (demand != 0 && !std::exchange(is_requested_, true)) {
+    ledger_.requested_credit_ += unused;
+  }
   std::uint64_t available =
       subtract_saturating(limit == SpaceLimit::kRecovery ? account_.get_available_blocks()
                                                          : ledger_.get_available_blocks(limit),

@@ -98,6 +98,10 @@ class SpaceLedger {
   [[nodiscard]] std::uint64_t get_available_blocks(SpaceLimit limit) const;
   // Returns whether live data is below the capacity.
   [[nodiscard]] bool may_allocate() const;
+  // Returns whether the reserve stays free if all requested credit and all reservations are used.
+  [[nodiscard]] bool is_credit_above_reserve() const {
+    return get_recovery_headroom(claims_.reserved_blocks + requested_credit_) != 0;
+  }
   // Returns whether the config leader has recently said that recovery will free space here.
   [[nodiscard]] bool is_space_expected() const { return loop_.get_time() < expectation_end_time_; }
   void set_space_expected(bool is_expected);
@@ -133,6 +137,7 @@ class SpaceLedger {
   const Store& store_;
   std::vector<Waiter> waiters_;  // Oldest first.
   std::uint64_t unused_credit_ = 0;
+  std::uint64_t requested_credit_ = 0;  // The part of it whose volumes have a demand.
   std::uint64_t standing_credit_pool_;
   std::map<VolumeId, RecoveryAccount> accounts_;
   RecoveryAccount::Claim claims_;  // The sums over `accounts_`.
@@ -173,6 +178,7 @@ class SpaceCredit {
   RecoveryAccount& account_;
   std::uint64_t standing_;
   std::uint64_t consumed_ = 0;
+  bool is_requested_ = false;  // In this round.
 };
 
 }  // namespace catena

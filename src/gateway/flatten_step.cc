@@ -16,7 +16,7 @@ constexpr std::uint64_t kMaxFillBytes = kMaxTransferBlockCount * kBlockSize;
 // `range` is what was read from the parent or filled in.
 std::string describe_failure(const IoResult& result, Interval range) {
   if (result.status == IoStatus::kNoSpace) {
-    return "a server of the clone is full";
+    return "a server of the clone has no space above its reserve";
   }
   if (result.status == IoStatus::kDeleted) {
     return "the clone is deleted";
@@ -95,10 +95,11 @@ void FlattenStep::fill_ranges(const std::vector<Interval>& ranges, std::uint64_t
   const auto join =
       join_completions(fills.size(), [this](const IoResult& result) { finish(result.cause); });
   for (const Interval fill : fills) {
-    reader_.fill_blocks(fill, [join, fill](const IoResult& result) {
+    auto handle_result = [join, fill](const IoResult& result) {
       join({.status = result.status,
             .cause = result.status == IoStatus::kOk ? "" : describe_failure(result, fill)});
-    });
+    };
+    reader_.fill_blocks(fill, std::move(handle_result), /*must_leave_reserve=*/true);
   }
 }
 

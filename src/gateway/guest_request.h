@@ -48,7 +48,9 @@ struct GuestRequest {
   Buffer remaining_data;              // Only for kWrite; empty if it writes zeroes.
   std::uint32_t max_range_count = 0;  // Only for kQueryAllocation and kQueryChanges.
   ReadView view;
-  bool is_fill = false;         // A kWrite that is sent as Operation::kFill.
+  bool is_fill = false;  // A kWrite that is sent as Operation::kFill.
+  // See WriteRequest::must_leave_reserve.
+  bool must_leave_reserve = false;
   bool is_metered = false;      // Set by the sender of a probe that is a guest's request.
   bool is_first_write = false;  // Of its attachment.
   bool is_probe = false;        // The gateway's own request, which has no attachment.

@@ -340,9 +340,9 @@ void ViewReader::query_parent(Interval range, std::vector<Interval> excluded,
   }
 }
 
-void ViewReader::fill_blocks(Interval range, Completion completion) {
+void ViewReader::fill_blocks(Interval range, Completion completion, bool must_leave_reserve) {
   const Requester wait = start_parent_wait(token_, completion);
-  auto handle_data = [this, range, wait,
+  auto handle_data = [this, range, wait, must_leave_reserve,
                       completion = std::move(completion)](IoResult inherited) mutable {
     if (inherited.status != IoStatus::kOk || wait.expired()) {
       completion(std::move(inherited));
@@ -353,6 +353,7 @@ void ViewReader::fill_blocks(Interval range, Completion completion) {
                                      .remaining_range = range,
                                      .remaining_data = std::move(data),
                                      .is_fill = true,
+                                     .must_leave_reserve = must_leave_reserve,
                                      .is_prepaid = true,
                                      .requester = wait,
                                      .completion = std::move(completion)});

@@ -58,7 +58,7 @@ class ViewReader {
   // Returns null unless the volume's record names a parent that it still reads.
   ParentReader* find_parent();
   // Copies the parent's data for the whole blocks of `range` that the live volume still inherits.
-  void fill_blocks(Interval range, Completion completion);
+  void fill_blocks(Interval range, Completion completion, bool must_leave_reserve = false);
   [[nodiscard]] VolumeClient& get_volume() const { return volume_; }
 
  private:

@@ -123,7 +123,8 @@ void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
       .operation = get_operation(fragment),
       .must_allocate = static_cast<std::uint8_t>(is_data && length <= kBlockSize),
       .may_split = static_cast<std::uint8_t>(is_data && length > kBlockSize),
-      .is_version_2 = static_cast<std::uint8_t>(!acquire_index_)};
+      .is_version_2 = static_cast<std::uint8_t>(!acquire_index_),
+      .must_leave_reserve = static_cast<std::uint8_t>(fragment.request->must_leave_reserve)};
   send_write_request(context_.transport, entry.route.server, request, fragment.payload.checksums,
                      fragment.payload.data);
 }

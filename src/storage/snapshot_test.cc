@@ -588,6 +588,40 @@ TEST_F(SnapshotTest, CloneFillsOnlyUnwrittenBlocks) {
             std::byte{'p'});
 }
 
+// The parameter is the member that has less space than the others.
+class ReserveTest : public SnapshotTest, public testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(ReserveTest, MemberRefusesTheFillsOfAFlatteningButNotThoseOfAGuest) {
+  chain_.make_clone();
+  start_chain();
+  Store& store = chain_.get_store(GetParam());
+  store.set_metadata(0, "");
+  Buffer data = Buffer::copy_from(to_bytes(std::string(50 * kBlockSize, 'x')));
+  for (LogIndex index = 1; index <= 16; ++index) {
+    store.append(0, {.index = index,
+                     .first_block = 50 * index,
+                     .block_count = 50,
+                     .blocks = BlockData::compute_checksums(data)});
+    store.commit(0, index, {});
+  }
+  const auto send_fill = [this](std::uint64_t block, bool must_leave_reserve) {
+    WriteRequest request = chain_.make_request(Operation::kFill, block * kBlockSize, kBlockSize);
+    request.must_leave_reserve = must_leave_reserve ? 1 : 0;
+    return chain_.send_write(request, 'p', 0);
+  };
+  std::uint64_t block = 0;
+  while (send_fill(block, true) == ReplyStatus::kOk) {
+    ++block;
+  }
+
+  EXPECT_THAT(store.get_space_usage().used_blocks,
+              testing::AllOf(testing::Ge(920), testing::Le(950)));
+  EXPECT_EQ(send_fill(block, true), ReplyStatus::kNoSpace);
+  EXPECT_EQ(send_fill(block, false), ReplyStatus::kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachMember, ReserveTest, testing::Values(0, 1, 2));
+
 TEST_F(SnapshotTest, SnapshotOfACloneKeepsItsParentAfterTheDetachment) {
   chain_.make_clone();
   start_chain();

@@ -15,6 +15,9 @@ namespace catena {
 // A value of `needs_reply` and `is_urgent` for the sample of a round trip, which the receiver does
 // not pass on. Version 0.3.0 takes it for 1.
 inline constexpr std::uint8_t kSingleHop = 2;
+// A value of `may_allocate`: the credit that a member has granted extends into its reserve. Version
+// 0.3.0 takes it for 1.
+inline constexpr std::uint8_t kOnlyInReserve = 2;
 
 // From a member to its successor, on Lane::kData, alone or in front of a record.
 struct Progress {
@@ -44,7 +47,8 @@ struct Commit {
   std::uint32_t credit_round = 0;
   std::uint32_t probe_number = 0;
   std::uint32_t resend_count = 0;  // Of the Progress that revealed `resend_index`.
-  std::uint8_t may_allocate = 0;   // 0 if a member is full, so that only overwrites are admitted.
+  // 0 if a member is full, so that only overwrites are admitted. Otherwise 1 or kOnlyInReserve.
+  std::uint8_t may_allocate = 0;
   std::uint8_t refuses_trims = 0;  // 1 if a member's layers have no space for more tombstones.
   std::uint8_t is_urgent = 0;      // 1 if the receiver must pass it on without delay.
   // 1 if a member is full and each such member expects space. Set only with `is_urgent`, of which

@@ -92,7 +92,9 @@ struct WriteRequest {
   std::uint8_t must_allocate = 0;
   std::uint8_t may_split = 0;     // 1 allows kMustSplit.
   std::uint8_t is_version_2 = 0;  // 1 for a write of a session; see wire/session_messages.h.
-  std::array<std::uint8_t, 9> reserved{};
+  // 1 for a flattening's kFill, which gets kNoSpace if it might use the reserve of a member.
+  std::uint8_t must_leave_reserve = 0;
+  std::array<std::uint8_t, 8> reserved{};
 };
 static_assert(sizeof(WriteRequest) == 88);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/arithmetic.h"
+#include "base/block.h"
 #include "base/probe.h"
 #include "config/catalog/clone_ancestors.h"
 #include "wire/codec.h"
@@ -16,6 +18,7 @@ constexpr Duration kStepTimeout = 1s;
 constexpr Duration kWaitInterval = 100ms;
 constexpr Duration kErrorRetryDelay = 5s;
 constexpr std::size_t kMaxVisitCount = 64;  // In one tick.
+constexpr std::uint64_t kFreeSpaceDivisor = 16;
 
 std::string describe_history(const proto::Volume& volume, const proto::SnapshotTable& table) {
   const auto& discarded = table.discarded_versions();
@@ -37,6 +40,19 @@ std::vector<NodeId> list_involved_servers(const Catalog& catalog, VolumeId id) {
   return servers;
 }
 
+// Members refuse a fill once their credit extends into the reserve, and grant up to four times as
+// much credit as the step needs.
+std::uint64_t get_max_step_bytes(const ChainTable& table, const proto::Volume& volume) {
+  std::uint64_t free_bytes = UINT64_MAX;
+  for (const proto::Member& member : volume.members()) {
+    const proto::SpaceStatus& space = table.get_server(NodeId{member.server()}).heartbeat.space();
+    free_bytes = std::min(
+        free_bytes,
+        subtract_saturating(space.capacity_bytes(), space.used_bytes() + space.reserved_bytes()));
+  }
+  return std::max<std::uint64_t>(free_bytes / kFreeSpaceDivisor / kBlockSize, 1) * kBlockSize;
+}
+
 }  // namespace
 
 Flattener::Flattener(EventLoop& loop, Transport& transport, Catalog& catalog,
@@ -46,13 +62,11 @@ Flattener::Flattener(EventLoop& loop, Transport& transport, Catalog& catalog,
       catalog_(catalog),
       chains_(chains),
       snapshots_(snapshots),
-      fill_ledger_(chains.get_table()),
       next_request_id_(catalog.term << 32U),
       task_(loop, kTickInterval, [this] { advance_volumes(); }) {}
 
 void Flattener::advance_volumes() {
   release_expired_reservations();
-  fill_ledger_.remove_reported_steps();
   const auto& flattening = catalog_.get_snapshots().get_flattening_volumes();
   if (flattening.empty()) {
     volumes_.clear();
@@ -149,18 +163,13 @@ std::string Flattener::send_step(VolumeId id, Progress& progress) {
   step.set_volume_id(id);
   step.set_offset(progress.offset);
   if (progress.has_succeeded) {
-    const proto::Volume& volume = catalog_.get_volume(id).volume();
-    const std::uint64_t available_bytes = fill_ledger_.get_available_bytes(volume);
-    if (available_bytes == 0) {
-      return "a server of the clone has no space above its reserve";
-    }
     const auto bandwidth = chains_.reserve_idle_bandwidth(list_involved_servers(catalog_, id));
     if (!bandwidth) {
       return "recovery is paused, or has no bandwidth to spare";
     }
-    step.set_max_bytes(std::min(bandwidth->burst_bytes, available_bytes));
+    step.set_max_bytes(std::min(bandwidth->burst_bytes,
+                                get_max_step_bytes(table, catalog_.get_volume(id).volume())));
     reservations_[step.request_id()] = {*bandwidth, now, now + kStepTimeout};
-    fill_ledger_.add_step(step.request_id(), volume, step.max_bytes(), now + kFlattenStepLifetime);
   }
   send_protobuf(transport_, gateways[progress.timeout_count % gateways.size()], Lane::kBulk,
                 MessageType::kFlattenStep, step);
@@ -171,7 +180,6 @@ std::string Flattener::send_step(VolumeId id, Progress& progress) {
 
 void Flattener::handle_reply(const proto::FlattenStep& reply) {
   const TimePoint now = catalog_.get_time();
-  fill_ledger_.finish_step(reply.request_id(), reply.copied_bytes());
   // The bandwidth stays reserved for as long as the copied bytes take at its rate.
   TimePoint next_time = now;
   if (const auto reserved = reservations_.find(reply.request_id());
@@ -190,7 +198,11 @@ void Flattener::handle_reply(const proto::FlattenStep& reply) {
   progress.first_request_id = next_request_id_;
   progress.is_unanswered = false;
   progress.has_succeeded = reply.error().empty();
-  progress.next_time = progress.has_succeeded ? next_time : now + kErrorRetryDelay;
+  // The delay is random, because steps that start together may fail for each other's credit.
+  progress.next_time =
+      progress.has_succeeded
+          ? next_time
+          : now + Backoff(kErrorRetryDelay, kErrorRetryDelay).take_delay(loop_.get_random());
   if (progress.has_succeeded) {
     progress.offset = reply.offset();
   }

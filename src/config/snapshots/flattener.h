@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/backoff.h"
-#include "config/snapshots/fill_ledger.h"
 #include "config/snapshots/snapshot_catalog.h"
 #include "wire/gateway.pb.h"
 
@@ -13,7 +12,7 @@ namespace catena::config {
 // detaches each from its parent. A step takes bandwidth that no repair needs. A new leader starts
 // at offset 0, and the steps skip what is already copied.
 //
-// Only a clone whose last step has succeeded gets bandwidth and space. Any other gets a step that
+// Only a clone whose last step has succeeded gets bandwidth. Any other gets a step that
 // may copy nothing, so a stalled one keeps nothing from the others.
 class Flattener {
  public:
@@ -57,7 +56,6 @@ class Flattener {
   std::map<VolumeId, Progress> volumes_;
   VolumeId last_visited_id_ = 0;
   std::map<std::uint64_t, Reservation> reservations_;  // By request id.
-  FillLedger fill_ledger_;
   std::uint64_t next_request_id_;
   PeriodicTask task_;
 };

@@ -38,8 +38,8 @@ only if the volume has had no read or reply for 1 ms. That selects 92% in `bench
 A wrong first version counted the query of an attachment as a read, so the first read of every client followed the chain. A scripted test, which
 expected that read to leave a lease, failed.
 
-A read that is lost between members waits for the gateway's timeout of 300 ms, where the tail used to repeat its lease request when the connection closed.
-The resend is direct, so the members still find and report a broken link. Stall reports of the gateway are unchanged.
+A read that is lost between members waits for the gateway's timeout of 300 ms, where the tail used to repeat its lease request when the connection closed
+([since repaired](../bugs/chain-read-lost-in-a-reset.md)). The resend is direct, so the members still find and report a broken link. Stall reports of the gateway are unchanged.
 
 ## Gain
 

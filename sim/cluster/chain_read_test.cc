@@ -80,6 +80,24 @@ TEST_F(ChainReadTest, ReadIsRepeatedDirectlyIfTheHeadIsCutOffFromTheGateway) {
   EXPECT_LT(world_.get_time() - start_time, 1s);
 }
 
+TEST_F(ChainReadTest, ReadThatAResetLosesBetweenMembersAwaitsNoTimeout) {
+  start_reading();
+  for (const std::size_t index : {0, 1}) {
+    get_reader().read(kFirstBlock);
+    wait_for_message([&](const Message& message) {
+      return message.type == MessageType::kChainRead && message.sender == chain_[index];
+    });
+    const Duration start_time = world_.get_time();
+    cluster_->get_node(chain_[index])
+        .process->get_transport()
+        .reset_connections(chain_[index + 1], Lane::kData);
+
+    ASSERT_TRUE(world_.run_until([&] { return get_reader().is_idle(); }, 1s));
+    EXPECT_LT(world_.get_time() - start_time, 100ms);
+    world_.run_for(kReadInterval);
+  }
+}
+
 // The middle member is the only witness of the next epoch.
 TEST_F(ChainReadTest, RemovedHeadAndTailAnswerNoRead) {
   start_reading();

@@ -5,7 +5,6 @@
 
 #include "base/probe.h"
 #include "wire/codec.h"
-#include "wire/data_queue.h"
 #include "wire/write_codec.h"
 
 namespace catena {
@@ -137,13 +136,8 @@ void ChainMember::handle_chain_read(NodeId sender, const ChainRead& read,
     reader_.handle_request(read.gateway, read.request, view, /*needs_leases=*/false);
     return;
   }
-  // On the data lane it shares packets with commits and with TCP's acknowledgments of records.
   const NodeId successor = position_.get_successor();
-  const bool is_congested = has_long_data_queue(context_.transport, successor);
-  context_.transport.send(successor, is_congested ? Lane::kControl : Lane::kData,
-                          MessageType::kChainRead, get_object_bytes(read),
-                          view ? Buffer::copy_from(get_object_bytes(*view)) : Buffer());
-  context_.commit_queue.flush(successor);
+  read_forwarder_.forward_read(successor, read, view);
 }
 
 void ChainMember::handle_snapshot_request(NodeId sender, proto::SnapshotRequest request) {
@@ -190,6 +184,9 @@ void ChainMember::handle_volume_update() {
 }
 
 void ChainMember::handle_connection_closed(NodeId peer, Lane lane) {
+  if (peer == position_.get_successor()) {
+    read_forwarder_.resend_recent_reads(peer);
+  }
   if (lane == Lane::kData && peer == position_.get_successor() &&
       (is_ticking_ || tick_timer_.is_running() || !replicator_.has_credit(0))) {
     count_probe("chain.probe_after_close");

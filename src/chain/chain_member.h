@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "chain/read_forwarder.h"
 #include "chain/reader.h"
 #include "chain/replicator.h"
 #include "chain/sequencer.h"
@@ -100,6 +101,7 @@ class ChainMember {
   ReplicaLog& log_;
   Replicator replicator_;
   Reader reader_;
+  ReadForwarder read_forwarder_{context_};
   // Only on the head.
   std::unique_ptr<OwnershipHandler> ownership_;
   std::unique_ptr<SnapshotHandler> snapshots_;

@@ -21,7 +21,7 @@ take more then never regained its third copy. `RecoveryCopiesAsManyTombstonesAsA
 
 **A gap.** Another tester (a model) wrote data, trimmed within its share, freed the data, and repeated that until the pool was overdrawn. The share of the data now ends at 5/8 of
 the pool (`TombstonesThatOutliveTheirDataLeaveSpaceToRecovery`). Open: on a large store, freeing the data of a third of the server at once can still overdraw it, after hundreds of millions
-of trims. Also open: at its share, a volume gets `ENOSPC` even for a trim that would shrink its map (`test_full_trim_refused_at_map_share.py`).
+of trims.
 
 **Cost.** One volume's trims get a sixth of the earlier limit: 18,000 instead of 110,000 on a server of 8 MiB, and about 70 million at 1 TiB, plus the share of its data. A volume with a
 large lost range can get `ENOSPC` for trims until the repair, where its replica used to leave the chain. A commit message costs one more virtual call.

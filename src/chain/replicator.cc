@@ -189,6 +189,11 @@ bool Replicator::is_credit_above_reserve() const {
          (!successor_state_ || successor_state_->may_allocate == 1);
 }
 
+bool Replicator::refuses_shrinking_trims() const {
+  return !context_.store.has_map_space(position_.volume, MapDemand::kRecord) ||
+         (successor_state_ && successor_state_->refuses_trims == 1);
+}
+
 // A member that lacks blocks leaves its chain at the reserve, so guests never see its ENOSPC.
 bool Replicator::may_allocate_locally() const {
   return context_.ledger.may_allocate() || account_.has_missing_blocks();
@@ -436,6 +441,9 @@ void Replicator::send_commit(CommitNeed need) {
                 .is_space_expected = static_cast<std::uint8_t>(is_space_expected())};
   if (commit.may_allocate != 0 && !is_credit_above_reserve()) {
     commit.may_allocate = kOnlyInReserve;
+  }
+  if (commit.refuses_trims != 0 && !refuses_shrinking_trims()) {
+    commit.refuses_trims = kExceptShrinking;
   }
   if (successor_state_) {
     commit.credit_limit = std::min(commit.credit_limit, successor_state_->credit_limit);

@@ -81,6 +81,8 @@ class Replicator {
   [[nodiscard]] bool refuses_trims() const {
     return log_.refuses_trims() || (successor_state_ && successor_state_->refuses_trims != 0);
   }
+  // The same for whether any member could not even take a trim that replaces other tombstones.
+  [[nodiscard]] bool refuses_shrinking_trims() const;
   // Returns whether a member is full, and recovery will free space on each such member.
   [[nodiscard]] bool is_space_expected() const;
   // Returns a number for is_space_known, which tells when may_allocate is newer than this call.

@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::size_t kMaxQueuedRequestCount = 4 * kRequestWindow;
 constexpr std::size_t kMaxRejectionCount = 4 * kRequestWindow;
+// A trim that overlaps this many tombstones replaces at least two of them entirely, so it shrinks
+// even a map in which adjacent tombstones do not merge.
+constexpr std::uint64_t kMinReplacedTombstoneCount = 4;
 
 bool has_valid_range(const WriteRequest& request) {
   if (request.length == 0 || request.offset > kMaxVolumeSize ||
@@ -142,6 +145,7 @@ void Sequencer::admit_snapshot_request() {
     ++lookup_sequence_;
     queue_.front().is_lookup_started = false;
     queue_.front().is_overwrite.reset();
+    queue_.front().shrinks_map.reset();
     queue_.front().unwritten_blocks.reset();
   }
   // Their cached blocks are outdated. No client can own the volume before that commit.
@@ -196,18 +200,27 @@ bool Sequencer::try_complete(QueuedRequest& queued) {
   return true;
 }
 
-bool Sequencer::try_append_trim(const QueuedRequest& queued) {
+bool Sequencer::try_append_trim(QueuedRequest& queued) {
   const WriteRequest& request = queued.request;
-  if (!replicator_.refuses_trims()) {
-    append({.first_block = request.offset / kBlockSize, .block_count = request.length / kBlockSize},
-           request);
-    return true;
+  const std::uint64_t block_count = request.length / kBlockSize;
+  if (replicator_.refuses_trims()) {
+    if (!replicator_.is_space_known(queued.space_probe)) {
+      return false;
+    }
+    const bool may_shrink_map =
+        block_count >= kMinReplacedTombstoneCount && !replicator_.refuses_shrinking_trims();
+    if (may_shrink_map && !queued.shrinks_map) {
+      start_tombstone_lookup(queued);
+      return false;
+    }
+    if (!may_shrink_map || queued.shrinks_map == false) {
+      count_probe("chain.trim_refused");
+      reject(queued, ReplyStatus::kNoSpace);
+      return true;
+    }
+    count_probe("chain.shrinking_trim_admitted");
   }
-  if (!replicator_.is_space_known(queued.space_probe)) {
-    return false;
-  }
-  count_probe("chain.trim_refused");
-  reject(queued, ReplyStatus::kNoSpace);
+  append({.first_block = request.offset / kBlockSize, .block_count = block_count}, request);
   return true;
 }
 
@@ -485,6 +498,43 @@ void Sequencer::start_fill_lookup(QueuedRequest& queued) {
           admit_requests();
         }));
   }
+}
+
+void Sequencer::start_tombstone_lookup(QueuedRequest& queued) {
+  if (const LogIndex index = log_.find_last_dependency(queued.get_range()); index != 0) {
+    replicator_.await_commit(index);
+  } else if (!std::exchange(queued.is_lookup_started, true)) {
+    count_tombstones(queued.get_range(), lookup_sequence_, 0);
+  }
+}
+
+// Adds those of the open layer in `range` to `count`, until that suffices.
+void Sequencer::count_tombstones(Interval range, std::uint64_t sequence, std::uint64_t count) {
+  auto handle_scan = [this, range, sequence, count](const Result<ScanResult>& result) mutable {
+    if (sequence != lookup_sequence_) {
+      return;
+    }
+    if (result) {
+      count += std::ranges::count_if(result->batch.extents, [](const Extent& extent) {
+        return extent.kind == ExtentKind::kTombstone || extent.kind == ExtentKind::kMergedTombstone;
+      });
+    }
+    if (result && count < kMinReplacedTombstoneCount && result->next_block < range.end) {
+      count_tombstones({result->next_block, range.end}, sequence, count);
+      return;
+    }
+    queue_.front().shrinks_map = count >= kMinReplacedTombstoneCount;
+    admit_requests();
+  };
+  const Layer layer = log_.get_layer(kLiveView);
+  context_.store.scan(log_.get_volume(),
+                      {.range = range,
+                       .versions = layer.versions,
+                       .max_block_count = kMaxBatchExtentCount,
+                       .include_data = false,
+                       .layer_versions = layer.versions,
+                       .layout_index = layer.layout_index},
+                      lifetime_.guard(std::move(handle_scan)));
 }
 
 // A lost block may never have been written, which its repair reveals. If none succeeds, the block

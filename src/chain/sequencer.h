@@ -43,6 +43,7 @@ class Sequencer {
     std::uint32_t space_probe = 0;
     bool is_lookup_started = false;
     std::optional<bool> is_overwrite;
+    std::optional<bool> shrinks_map;  // Of a trim.
     std::optional<Result<IntervalSet>>
         unwritten_blocks;  // Of a fill: those that it has yet to store.
 
@@ -75,7 +76,7 @@ class Sequencer {
   bool try_append_write(QueuedRequest& queued);
 
   bool try_append_fill(QueuedRequest& queued);
-  bool try_append_trim(const QueuedRequest& queued);
+  bool try_append_trim(QueuedRequest& queued);
   bool try_reject_for_space(const QueuedRequest& queued);
   // Requires that `request` lacks credit, and that the members have been asked for it.
   [[nodiscard]] bool should_split(const WriteRequest& request) const;
@@ -87,6 +88,8 @@ class Sequencer {
   void acquire_block(std::uint64_t block);
   void start_overwrite_lookup(QueuedRequest& queued);
   void start_fill_lookup(QueuedRequest& queued);
+  void start_tombstone_lookup(QueuedRequest& queued);
+  void count_tombstones(Interval range, std::uint64_t sequence, std::uint64_t count);
   void look_up_allocation(Interval range, std::uint64_t sequence, bool should_repair);
 
   ChainContext& context_;

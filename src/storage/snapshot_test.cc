@@ -551,6 +551,27 @@ TEST_F(SnapshotTest, TrimWithinAHoleAddsNoTombstone) {
   EXPECT_EQ(read_blocks(2, kLiveId), "a...");
 }
 
+TEST_F(SnapshotTest, OnlyATrimThatReplacesTombstonesIsAdmittedAtTheShare) {
+  start_chain();
+  write_blocks("ab");
+  create_snapshot(1);
+  const auto trim_blocks = [this](std::uint64_t block, std::uint64_t count) {
+    return send_write(Operation::kZero, block * kBlockSize, count * kBlockSize, 0);
+  };
+  std::uint64_t end = 2;
+  for (; trim_blocks(end, 1) == ReplyStatus::kOk; end += 2) {
+    ASSERT_LT(end, 1'000'000);
+  }
+
+  EXPECT_EQ(trim_blocks(end + 100, 1000), ReplyStatus::kNoSpace);
+  EXPECT_EQ(trim_blocks(0, 4), ReplyStatus::kNoSpace);
+  EXPECT_EQ(trim_blocks(1, end), ReplyStatus::kOk);
+  chain_.get_world().run_for(1s);
+  EXPECT_EQ(trim_blocks(end + 100, 1), ReplyStatus::kOk);
+  EXPECT_EQ(read_blocks(2, kLiveId), "a...");
+  EXPECT_EQ(read_blocks(2, 1), "ab..");
+}
+
 TEST_F(SnapshotTest, MemberCatchesUpAfterTrimsHaveUsedTheirShare) {
   start_chain();
   write_blocks("a");

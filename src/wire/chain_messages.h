@@ -18,6 +18,9 @@ inline constexpr std::uint8_t kSingleHop = 2;
 // A value of `may_allocate`: the credit that a member has granted extends into its reserve. Version
 // 0.3.0 takes it for 1.
 inline constexpr std::uint8_t kOnlyInReserve = 2;
+// A value of `refuses_trims`: the members still take a trim that shrinks the block map. Version
+// 0.3.0 takes it for 1.
+inline constexpr std::uint8_t kExceptShrinking = 2;
 
 // From a member to its successor, on Lane::kData, alone or in front of a record.
 struct Progress {
@@ -49,8 +52,9 @@ struct Commit {
   std::uint32_t resend_count = 0;  // Of the Progress that revealed `resend_index`.
   // 0 if a member is full, so that only overwrites are admitted. Otherwise 1 or kOnlyInReserve.
   std::uint8_t may_allocate = 0;
-  std::uint8_t refuses_trims = 0;  // 1 if a member's layers have no space for more tombstones.
-  std::uint8_t is_urgent = 0;      // 1 if the receiver must pass it on without delay.
+  // 1 or kExceptShrinking if a member's layers have no space for more tombstones.
+  std::uint8_t refuses_trims = 0;
+  std::uint8_t is_urgent = 0;  // 1 if the receiver must pass it on without delay.
   // 1 if a member is full and each such member expects space. Set only with `is_urgent`, of which
   // version 0.2.1 takes it for a part.
   std::uint8_t is_space_expected = 0;

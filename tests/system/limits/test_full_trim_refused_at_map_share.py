@@ -11,7 +11,6 @@ VOLUME_SIZE = 1 << 30
 
 
 # The share of a volume on a server of 8 MiB is about 18,000.
-@pytest.mark.open_bug("trigger")
 @pytest.mark.parametrize("trim_count, expected_error", [(10_000, 0), (50_000, errno.ENOSPC)],
                          ids=["control", "trigger"])
 def test_trim_of_the_whole_volume_succeeds(start_cluster, trim_count, expected_error):

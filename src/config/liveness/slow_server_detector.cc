@@ -487,10 +487,17 @@ bool SlowServerDetector::is_explained_by_load(ServerState& server) {
                           server.lag <= server.explained_lag);
 }
 
-// Returns whether the verdict on `server` is so recent that one pause may have caused it.
+// Returns whether one pause may have caused the verdict on `server`. That lag goes on rising. A sum
+// of short delays does not, and decays without probes although the fault continues.
 bool SlowServerDetector::may_be_paused(const ServerState& server) const {
-  return server.state == HealthState::kSlow &&
-         table_.get_time() - get_max_pause(table_) < verdicts_.at(server.id).time;
+  if (server.state != HealthState::kSlow) {
+    return false;
+  }
+  const auto episode = lag_episodes_.find(server.id);
+  const bool has_risen =
+      episode != lag_episodes_.end() && episode->second.peak_lag >= table_.tolerance * 3 / 2;
+  return table_.get_time() - verdicts_.at(server.id).time <
+         (has_risen ? get_max_pause(table_) : table_.tolerance);
 }
 
 void SlowServerDetector::end_slowness(ServerState& server) {

@@ -136,6 +136,14 @@ TEST_F(FirstVerdictTest, SlownessEndsWithThePauseThatCausedIt) {
   EXPECT_FALSE(is_suspected(busy_server_));
 }
 
+TEST_F(FirstVerdictTest, LagThatDoesNotRiseAfterItsVerdictIsNoPause) {
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(100ms, 42ms, kMedianWork);
+  ASSERT_TRUE(is_suspected(busy_server_));
+  run_zone(200ms, 28ms, kMedianWork);
+  EXPECT_TRUE(is_suspected(busy_server_));
+}
+
 TEST_F(FirstVerdictTest, LagFromBeforeAReturnIsNoEvidence) {
   run_zone(10s, 0ms, kMedianWork);
   change_state(table_, busy_server_, HealthEvent::kSilence);

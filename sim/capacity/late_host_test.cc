@@ -100,6 +100,23 @@ TEST(RarePauseTest, OnlyTheFirstPauseCausesVerdicts) {
   EXPECT_EQ(run_experiment(scenario, options).healthy_dropped_count, 1);
 }
 
+// The delay keeps its chains stalled, as a starved host does.
+TEST(UnheardServerTest, LeaderDoesNotYieldForChainsThatItCanChange) {
+  const auto start_fault = [](FaultContext& context) {
+    CapacityZone& zone = context.zone;
+    zone.get_network().partition(context.victim, zone.get_metadata_cluster().get_leader());
+    zone.get_link(context.victim).options.delay = 400ms;
+  };
+  const ExperimentOptions options{.zone = {.server_count = 12, .servers_per_host = 1},
+                                  .load = {.volumes_per_server = 4, .requests_per_server = 10},
+                                  .fault_seconds = 8,
+                                  .heal_seconds = 1};
+  get_probe_counts().clear();
+  const Scenario scenario{.name = "unheard", .target = Target::kHeal, .start_fault = start_fault};
+  EXPECT_EQ(run_experiment(scenario, options).unfinished_request_count, 0);
+  EXPECT_EQ(get_probe_counts()["config.leadership_yielded"], 0);
+}
+
 class FrequentPauseTest : public ::testing::Test {
  protected:
   ExperimentOptions options_{.zone = {.server_count = 12, .servers_per_gateway = 6},

@@ -502,10 +502,10 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       return;
     }
     const bool expects_peers = !options_.peers.empty() && !committed_.get_servers().empty();
-    const auto is_silent = [this](NodeId server) { return leader_->is_silent(server); };
+    const auto is_awaited = [this](NodeId server) { return leader_->is_awaited(server); };
     if (reachability_.should_yield(expects_peers, now)) {
       yield_leadership(fmt::format("it hears only server_count={}", status_.heard_server_count()));
-    } else if (reachability_.should_yield_for_links(is_silent, now)) {
+    } else if (reachability_.should_yield_for_links(is_awaited, now)) {
       yield_leadership("it loses large packets, or only another replica hears a stalled server");
     }
   }

@@ -70,11 +70,12 @@ class Leader {
   [[nodiscard]] bool is_store_unchecked() const;
   [[nodiscard]] bool is_backlogged() const { return zone_.chains.queue.is_backlogged(); }
   [[nodiscard]] Duration get_own_delay() const { return zone_.health.get_own_delay(); }
-  // Returns whether the heartbeats of `server` have timed out.
-  [[nodiscard]] bool is_silent(NodeId server) const {
+  // Returns whether the heartbeats of `server` have timed out, and a stalled chain needs it.
+  [[nodiscard]] bool is_awaited(NodeId server) const {
     const ServerState* state = zone_.health.find_server(server);
     return state != nullptr && state->record.mode() != proto::ServerRecord::REMOVED &&
-           zone_.health.is_silent(*state, zone_.get_time());
+           zone_.health.is_silent(*state, zone_.get_time()) &&
+           is_needed_by_stalled_chain(zone_.chains, server);
   }
   [[nodiscard]] bool has_unfinished_changes() const {
     return config::has_unfinished_changes(zone_.chains);

@@ -396,6 +396,20 @@ bool is_change_stalled_by_slow_server(const ChainTable& chains, const VolumeStat
   });
 }
 
+bool is_needed_by_stalled_chain(const ChainTable& chains, NodeId server) {
+  const TimePoint now = chains.get_time();
+  const auto is_heard_copy = [&](const proto::Member& member) {
+    const ServerState& state = chains.get_server(NodeId{member.server()});
+    return member.is_full() && is_commandable(state) && !chains.health.is_silent(state, now);
+  };
+  return std::ranges::any_of(chains.get_inventory(server).volumes, [&](VolumeId id) {
+    const VolumeState& volume = chains.get_volume(id);
+    return is_stalled(volume, now) &&
+           (chains.blockers.contains(id) ||
+            std::ranges::none_of(volume.record.volume().members(), is_heard_copy));
+  });
+}
+
 ChainPlan plan_chain_change(const ChainTable& chains, const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
     return plan_first_chain(chains, volume);

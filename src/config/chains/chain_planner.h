@@ -39,6 +39,9 @@ ServerList list_stall_suspects(const ChainTable& chains, const VolumeState& volu
 // Returns whether I/O waits for the running change of `volume`, and that for a slow server which a
 // new plan would omit.
 bool is_change_stalled_by_slow_server(const ChainTable& chains, const VolumeState& volume);
+// Returns whether `server` holds a stalled volume that the leader cannot resume with the servers
+// that it hears.
+bool is_needed_by_stalled_chain(const ChainTable& chains, NodeId server);
 // Returns the member without which `servers` cannot serve I/O, or kNone.
 NodeId find_required_member(const VolumeState& volume, const ServerList& servers);
 

@@ -75,7 +75,7 @@ bool ReachabilityMonitor::should_yield(bool expects_peers, TimePoint now) {
   return true;
 }
 
-bool ReachabilityMonitor::should_yield_for_links(const ServerPredicate& is_silent, TimePoint now) {
+bool ReachabilityMonitor::should_yield_for_links(const ServerPredicate& is_awaited, TimePoint now) {
   bool has_unheard_stall = false;
   int peer_count = 0;
   int failed_peer_count = 0;
@@ -86,7 +86,7 @@ bool ReachabilityMonitor::should_yield_for_links(const ServerPredicate& is_silen
           report.status.unanswered_probe_count() > kMaxUnansweredProbeCount ? 1 : 0;
       has_unheard_stall |=
           std::ranges::any_of(report.status.stalled_servers(),
-                              [&](std::uint32_t server) { return is_silent(NodeId{server}); });
+                              [&](std::uint32_t server) { return is_awaited(NodeId{server}); });
     }
   }
   // The probes of a single follower may fail at its own host.

@@ -33,8 +33,8 @@ class ReachabilityMonitor {
   // and other replicas. Time is counted in calls, so that a pause of this process has no effect.
   bool should_yield(bool expects_peers, TimePoint now);
   // Like should_yield, for a fault of some links: a stalled server reaches a follower although
-  // `is_silent` holds for it, or no follower's large probes return.
-  bool should_yield_for_links(const ServerPredicate& is_silent, TimePoint now);
+  // `is_awaited` holds for it, or no follower's large probes return.
+  bool should_yield_for_links(const ServerPredicate& is_awaited, TimePoint now);
 
  private:
   struct Heartbeat {

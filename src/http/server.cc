@@ -28,6 +28,7 @@ using asio::ip::tcp;
 constexpr std::size_t kMaxConnectionCount = 512;
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kTransferTimeout = 60s;  // For a whole request or response, including idle time.
+constexpr Duration kDiscardTimeout = 5s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 class Connection;
@@ -144,7 +145,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return;
     }
     is_keep_alive_ = false;
+    has_unread_input_ = true;
     write_response({error == body_limit ? 413U : 400U, {}, error.message() + "\n"});
+  }
+
+  // Closing a socket with unread input resets it, and a client that still sends gets no response.
+  void discard_input() {
+    Completion completion = [self = shared_from_this()](beast::error_code error, std::size_t) {
+      if (!error) {
+        self->discard_input();
+      }
+    };
+    stream_.async_read_some(buffer_.prepare(kMaxHttpRequestBodyBytes), std::move(completion));
   }
 
   HttpServer::Responder make_responder() {
@@ -176,6 +188,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
       self->response_ = {};
       if (!error && self->is_keep_alive_) {
         self->read_request();
+      } else if (!error && self->has_unread_input_) {
+        self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);
+        self->stream_.expires_after(kDiscardTimeout);
+        self->buffer_.clear();
+        self->discard_input();
       }
     };
     visit_stream(
@@ -191,6 +208,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> response_;
   bool is_keep_alive_ = false;
+  bool has_unread_input_ = false;
 };
 
 }  // namespace

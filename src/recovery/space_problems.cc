@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "recovery/slot_reserve.h"
 #include "recovery/space_outlook.h"
 
 namespace catena::recovery {
@@ -113,11 +114,12 @@ std::vector<Advice> list_space_problems(const Zone& zone, std::size_t max_count)
     problems.push_back(describe_full_server(zone, *server));
   }
   for (const Server& server : zone.get_servers()) {
-    if (server.is_up() && !server.has_slots(1, false)) {
+    if (server.is_up() && !server.has_slots(kReservedSlotCount + 1, false)) {
       problems.push_back(
-          {.reason = fmt::format("{} has used its {} replica slots, so it takes no new volume and "
-                                 "no snapshot; delete some, or add a server",
-                                 server.view.id, server.view.slot_count),
+          {.reason = fmt::format("{} has used {} of its {} replica slots, so it takes no snapshot "
+                                 "and {} new volumes; delete some, or add a server",
+                                 server.view.id, server.view.used_slot_count,
+                                 server.view.slot_count, server.has_slots(1, false) ? "few" : "no"),
            .command = "catena server add"});
     }
   }

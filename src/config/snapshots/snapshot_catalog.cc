@@ -9,13 +9,13 @@
 #include "config/chains/chain_planner.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
+#include "recovery/slot_reserve.h"
 
 namespace catena::config {
 namespace {
 
 constexpr Duration kCleanupInterval = 20ms;
 constexpr std::uint64_t kMinFreePercent = 8;
-constexpr std::uint64_t kReservedSlotCount = 8;  // For new members.
 // A server's heartbeats count a snapshot at most this long after its admission.
 constexpr Duration kSlotReportDelay = 2s;
 

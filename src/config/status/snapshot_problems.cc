@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "config/catalog/volume_names.h"
 #include "config/common/admin_operation.h"
 
 namespace catena::config {
@@ -68,7 +69,12 @@ std::optional<Problem> find_snapshot_space_problem(const ZoneView& zone) {
   problem.action =
       "Delete snapshots or add servers. On a full server, even an overwrite fails if a snapshot "
       "has the block";
-  problem.command = fmt::format("catena snapshot list {}", name);
+  if (is_hidden_name(name)) {
+    problem.action +=
+        ". Those of a deleted volume stay until their clones are deleted or flattened";
+  } else {
+    problem.command = fmt::format("catena snapshot list {}", name);
+  }
   return problem;
 }
 

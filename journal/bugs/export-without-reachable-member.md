@@ -9,3 +9,6 @@
 **Not fixed.** Skipping the check would again allow an inconsistent image with exit status 0. Asking through the gateway needs an NBD extension.
 
 **Test.** `test_export_while_the_leader_hears_no_member` is expected to fail.
+
+**Further options, not built.** The gateway's cached commit index cannot serve, because the export's own connections raise it. A query from the leader through a gateway to the head
+would work, and needs two new messages and a new format gate.

@@ -3,7 +3,8 @@
 **Found by** a run with 8,000 tenants, and by requests at and beyond the documented limits.
 
 The run had 16 servers of 1 GiB on one busy machine. Each tenant had a token, a credential and a volume, and took three nightly snapshots with its own token, 64 tenants at a time.
-No answered attempt took over 1.2 s, no status over 0.4 s, and the leader used 138 MiB. After the leader was killed, a change succeeded in 0.8 s. The limits of names, sizes, labels,
+No answered attempt took over 1.2 s, no status over 0.4 s, and the leader used 138 MiB. After the leader was killed, a change succeeded in 0.8 s. In a second run all 8,000 snapshots
+succeeded with a server down, and so did the revocation of every credential and the deletion of every volume and tenant, each within 1.3 s. The limits of names, sizes, labels,
 snapshots, clone depth, credentials of a tenant, tokens and request headers each held at their number, and were refused at once beyond it.
 
 | How it showed | Cause | Fix |

@@ -189,7 +189,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (!error && self->is_keep_alive_) {
         self->read_request();
       } else if (!error && self->has_unread_input_) {
-        self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);
+        std::ignore = self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);
         self->stream_.expires_after(kDiscardTimeout);
         self->buffer_.clear();
         self->discard_input();

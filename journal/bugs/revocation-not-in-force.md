@@ -32,6 +32,9 @@ second case, so they serve in the first. More relays, through other gateways or 
 query while the other replicas follow it. Otherwise the gateway probes the volume's chain with a read, before whose answer the server announces its revocations. If a gateway has not
 confirmed, the command waits 2.6 s after the last server has, so no request that is sent after its success starts. One that the gateway accepted earlier can still complete.
 
+**The first version left a gap,** which an independent tester (a model) found: such a write was not sent, but its `ACQUIRE` was, so the revoked process owned the volume and the next machine
+got `EPERM`. An acquisition now needs the lease too (`test_revoked_client_takes_ownership.py`).
+
 **Wrong guess.** That a server which restarts in a config outage must relay the revocations on its disk. That was built, but its test passed without it: such a server serves nothing until the leader changes the chain.
 
 **Cost.** While a config replica is down or the leader is slow, a busy TLS volume waits for one read every 2 s. With a gateway down the command takes 2.6 s. Gateways confirm each change of the

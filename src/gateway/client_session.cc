@@ -157,6 +157,11 @@ std::optional<OwnershipRequest::Operation> ClientSession::choose_operation() con
       (has_waiting_write() || !std::ranges::all_of(waiting_reads, is_geometry_probe))) {
     return OwnershipRequest::ACCESS;
   }
+  // A write that may follow the revocation of its credential must not make its client the owner.
+  if (write_window.is_empty() && !waiting_writes.empty() &&
+      !handler_.check_credential_lease(waiting_writes.front())) {
+    return std::nullopt;
+  }
   return has_waiting_write() ? std::optional(OwnershipRequest::ACQUIRE) : std::nullopt;
 }
 

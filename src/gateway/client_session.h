@@ -22,6 +22,8 @@ class ClientSession {
    public:
     // Returns whether a connection of the client is open and has not begun to disconnect.
     [[nodiscard]] virtual bool has_active_connection(const ClientSession& session) const = 0;
+    // Returns whether `request` may start. Otherwise it renews the lease, and dispatches again.
+    virtual bool check_credential_lease(const GuestRequest& /*request*/) { return true; }
     // Fails the client's waiting_writes, and completes none inside this call.
     virtual void cancel_writes(ClientSession& session, IoStatus status) = 0;
     // Calls mark_rolled_back, and fails the reads of the client.

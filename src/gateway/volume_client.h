@@ -113,8 +113,7 @@ class VolumeClient final : private ClientSession::Handler {
   void start_probe();
   // Fails the waiting writes if the volume is still read-only once its chain has answered.
   void confirm_read_only();
-  // Returns whether `request` may start. Otherwise dispatch_requests renews the lease.
-  bool check_credential_lease(const GuestRequest& request);
+  bool check_credential_lease(const GuestRequest& request) override;
   void renew_credential_lease();
   void cancel_requests(GuestRequestList& waiting, IoStatus status);
   // Fails the clients that may have seen a state which a rollback in `record` has discarded.

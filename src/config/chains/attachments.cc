@@ -26,7 +26,12 @@ bool includes_every_commit(const proto::Volume& record, NodeId server,
 
 // Returns the gateways whose last report had a client of `volume`, and those that may have opened
 // one since their last report.
-std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const VolumeState& volume) {
+std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const VolumeState& volume,
+                                              TimePoint query_time) {
+  // A server of version 0.3.0 does not report a further reader on a gateway that it lists.
+  const TimePoint reader_time = chains.catalog.is_format_4_enabled()
+                                    ? volume.reader_time
+                                    : std::max(volume.reader_time, query_time);
   const GatewayDirectory& directory = chains.gateways;
   // An export is a client only until its deletion.
   const bool has_export = std::ranges::count(volume.record.volume().spec().export_table().exports(),
@@ -35,7 +40,7 @@ std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const Vo
       directory.list_lost_gateways(volume.id, volume.outdating_time, has_export);
   const auto add_gateway = [&](NodeId gateway) {
     if ((has_export || std::ranges::count(volume.export_gateways, gateway) == 0) &&
-        !directory.has_reported_since(gateway, volume.reader_time) &&
+        !directory.has_reported_since(gateway, reader_time) &&
         std::ranges::count(gateways, gateway) == 0) {
       gateways.push_back(gateway);
     }
@@ -43,7 +48,7 @@ std::vector<NodeId> list_lost_client_gateways(const ChainTable& chains, const Vo
   // A gateway may have no record: it serves clients before that is committed, and after a rebuild.
   std::ranges::for_each(volume.reader_gateways, add_gateway);
   if (volume.has_unlisted_readers) {
-    std::ranges::for_each(directory.list_unreported_gateways(volume.reader_time), add_gateway);
+    std::ranges::for_each(directory.list_unreported_gateways(reader_time), add_gateway);
   }
   return gateways;
 }
@@ -143,7 +148,7 @@ Status check_unreported_clients(const ChainTable& chains, const VolumeState& vol
     return make_refusal(
         "since its last writer, it has had clients on more gateways than its servers record");
   }
-  if (const std::vector<NodeId> gateways = list_lost_client_gateways(chains, volume);
+  if (const std::vector<NodeId> gateways = list_lost_client_gateways(chains, volume, query_time);
       !gateways.empty()) {
     return make_refusal(
         fmt::format("it had a client, and there is no report from {}", fmt::join(gateways, ", ")));

@@ -30,9 +30,25 @@ replies are unread, or a client with one thread deadlocks. Once it has ended, a 
 in the same bytes. Applying it loses data in the first case, and closing the connection fails a correct client in the second. The bug needs a proxy and a client that
 abandons a write without resending it, while the regressions affected ordinary clients, so the change was reverted.
 
-**Not tried.** Holding the handshake only while a sibling waits for the volume's bandwidth or IOPS limit, and closing nothing. That could fix the three throttled cases, but not the one with unread replies.
-
 The tester's cases for the third and fourth failures depend on windows of 200 ms and 20 s. The third has a test that sends the write before it reads the replies. The fourth has none.
+
+## The second attempt, which was not committed
+
+Holding the handshake until a throttled sibling's backlog has run takes as long as that backlog, which in the tests is 4 minutes for each request. But the limits
+apply to running a request, not to reading it. A prototype therefore read ahead: a handshake waited while a sibling's socket had held 4 KiB within the last second, and the gateway
+moved up to 16 MiB from that socket into memory, for at most 5 s. Those bytes then preceded the new connection in the existing order of arrivals, and nothing new closed a connection.
+
+All four expected failures passed, as did the other tests of that file and `test_first_write_is_overtaken.py`. The cost fell on direct clients, because a client with a deep queue
+also refills its socket. One program opened six connections to a volume with a limit of 2 MiB/s, and kept writes of 1 MiB in flight on each (one run, on a loaded machine):
+
+| Writes on each connection | Handshakes before | With the prototype | Growth of the gateway's memory before | With the prototype |
+|---|---|---|---|---|
+| 12 | At most 0.01 s | 1.2 to 3.4 s | 6 MiB | 89 MiB |
+| 32 | At most 0.01 s | 0.4 to 1.0 s | 5 MiB | 149 MiB |
+
+That memory is outside the budget, and a volume may have 128 connections, so one tenant could exhaust the gateway. Inside the budget, the read-ahead would hold the memory that the same requests
+need in order to run. A separate pool would bound it, but the write is lost again whenever that pool is in use, the proxy needs over 1 s to refill the socket, or the 5 s end. A test of
+it would depend on those times too. What is left to try is that pool, or a file in its place, with those limits.
 
 ## Related cases
 
@@ -45,7 +61,9 @@ The tester's cases for the third and fourth failures depend on windows of 200 ms
 | The order of epoll's events | It is that of each socket's first unread byte, so one earlier request hides the order. |
 | Measuring at each event instead of every 10 ms | Not built. It narrows a window in which no client's timeout ends, costs a query of each sibling for each request, and does not help in a pause. |
 
-`test_writes_during_gateway_pause.py` sends both orders, which the gateway receives as the same bytes, and is an expected failure.
+`test_writes_during_gateway_pause.py` sends both orders, which the gateway receives as the same bytes, and is an expected failure. No order that the gateway chooses
+can be right for both. It could only fail both writes, but they are also what two jobs send that write the same offset on purpose, and NBD allows either order for those.
+A fix needs a sequence number from the client, or a request that cancels a write, and NBD has neither.
 
 **A proxy that delays one connection by itself,** without backpressure from the gateway, or after both are open. The gateway then receives
 exactly what a direct client sends that writes in the other order.

@@ -20,5 +20,13 @@ first write of a client that has left would drop the writes of a program that se
 
 **A regression,** found by an independent tester of the fixes (a model): an owner repeats `ACQUIRE` after a restart of its gateway, so the write before its
 disconnect failed too. The head now exempts an owner that has written since it acquired, unless its writes were voided, because later readers have waited for it.
-Exempting every owner would undo the fix: the refused client's first `ACQUIRE` makes it the owner, and its unread writes send a second. So if the reply to the
-repeated `ACQUIRE` is lost, the write still fails. The test is `test_owner_disconnects_after_gateway_restart.py`.
+Exempting every owner would undo the fix: the refused client's first `ACQUIRE` makes it the owner, and its unread writes send a second. The test is `test_owner_disconnects_after_gateway_restart.py`.
+
+**The resent `ACQUIRE`,** found by code review. If the chain changed before the reply, the resent request found an owner that had not written since it acquired, and the
+write still failed. But a restarted gateway first learns the table's version from a refused `ACQUIRE`. That reply now says that readers have waited for this owner, which
+holds for as long as the version does, and so until the acquisition. It costs nothing. Keeping the old `acquire_index` in the table would have done too, but the head
+identifies an acquisition by it when it counts the owner's silence. The test's case is `chain_change`.
+
+**Open.** If a reader came while the gateway was down, the owner's writes are void, and the write before its disconnect fails although that reader came before the owner had reconnected.
+The chain does not know when a client reconnects. A query in each reconnect's handshake could tell it, at the cost of a commit for every machine of a restarted gateway. That was not built.
+The expected failure is the case `voided`.

@@ -209,17 +209,22 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
     case OwnershipRequest::ACCESS:
       reply.set_result(execute_access(request));
       break;
-    case OwnershipRequest::ACQUIRE:
+    case OwnershipRequest::ACQUIRE: {
       // An owner acquires again after a restart of its gateway. Later readers have waited for it,
       // unless its writes were voided. One that has not written may have just been refused.
+      const bool was_awaited = state.owner.number == request.client_number() &&
+                               state.acquire_index != 0 &&
+                               state.last_write_index >= state.acquire_index;
       reply.set_has_later_reader(
-          (state.owner.number != request.client_number() || state.acquire_index == 0 ||
-           state.last_write_index < state.acquire_index) &&
+          !was_awaited &&
           table_.has_later_reader(request.client_number(), strip_shard(NodeId{request.gateway()})));
       reply.set_result(execute_acquire(request));
-      reply.set_acquire_index(reply.result() == OwnershipReply::OK ? state.acquire_index
-                                                                   : LogIndex{0});
+      if (reply.result() == OwnershipReply::OK ||
+          (reply.result() == OwnershipReply::STALE_VERSION && was_awaited)) {
+        reply.set_acquire_index(state.acquire_index);
+      }
       break;
+    }
     case OwnershipRequest::RELEASE:
       reply.set_result(execute_release(request));
       break;

@@ -211,9 +211,12 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
   if (succeed_export(reply)) {
     return;
   }
+  // The reply to a resent ACQUIRE no longer shows it.
+  const bool was_awaited = std::exchange(
+      was_awaited_, reply.result() == OwnershipReply::STALE_VERSION && reply.acquire_index() != 0);
   switch (reply.result()) {
     case OwnershipReply::OK:
-      finish_operation(reply);
+      finish_operation(reply, reply.has_later_reader() && !was_awaited);
       break;
     case OwnershipReply::HELD:
       start_retry_timer(std::chrono::milliseconds(reply.retry_after_ms()));
@@ -236,17 +239,17 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
   }
 }
 
-void ClientSession::finish_operation(const OwnershipReply& reply) {
+void ClientSession::finish_operation(const OwnershipReply& reply, bool has_later_reader) {
   switch (reply.operation()) {
     case OwnershipRequest::RELEASE:
       may_own_ = false;
       return;
     case OwnershipRequest::ACQUIRE:
       // The writes of a client that has left would only outdate its successor.
-      if ((is_held() || !write_window.is_empty() || reply.has_later_reader()) &&
+      if ((is_held() || !write_window.is_empty() || has_later_reader) &&
           !handler_.has_active_connection(*this)) {
         refuse_writes(IoStatus::kNotOwner, "the client has disconnected");
-        if (reply.has_later_reader()) {
+        if (has_later_reader) {
           return;  // Its unread writes are refused in the same way.
         }
       }

@@ -130,7 +130,7 @@ class ClientSession {
   }
   [[nodiscard]] std::optional<proto::OwnershipRequest::Operation> choose_operation() const;
   void send_operation(proto::OwnershipRequest::Operation operation);
-  void finish_operation(const proto::OwnershipReply& reply);
+  void finish_operation(const proto::OwnershipReply& reply, bool has_later_reader);
   // For OPEN, IMPORT and ACCESS. Changes nothing if the host lacks the resources.
   Status finish_registration(const proto::OwnershipReply& reply);
   // Gives an NVMe export a handover, and returns true, if only its predecessors prevent its write.
@@ -162,6 +162,7 @@ class ClientSession {
   std::vector<Callback> open_callbacks_;
   TimePoint open_wait_time_;
   bool may_own_ = false;
+  bool was_awaited_ = false;            // See OwnershipReply::acquire_index.
   bool has_written_ = false;            // Or has tried to.
   std::uint64_t table_version_ = 0;     // Of the last reply.
   std::uint32_t owner_silence_ms_ = 0;  // Of the last OwnershipReply.

@@ -1,19 +1,30 @@
 """The write that an owner sends with its NBD_CMD_DISC runs, also after a gateway restart."""
+import pytest
+
 from harness import BLOCK_SIZE, make_block
 from ownership_support import create_volume, restart_gateway, start_reader
 from raw_nbd import DISCONNECT, WRITE, RawClient
 from test_abandoned_write_in_proxy import encode_request
 
 
-def test_last_write_of_owner_succeeds_beside_a_later_client(cluster):
+@pytest.mark.open_bug("voided")
+@pytest.mark.parametrize("event", ["none", "chain_change", "voided"])
+def test_last_write_of_owner_succeeds_beside_a_later_client(cluster, event):
     create_volume(cluster)
     first_connection = cluster.connect_client("v")
     first_connection.write_blocks("A", 0, 1)
     cluster.connect_client("v", "gateway-2").handle.shutdown()
+    if event == "voided":
+        cluster.kill("gateway-1")
+        start_reader(cluster, gateway="gateway-2").quit_process()
+        cluster.start("gateway-1")
     restart_gateway(cluster)
+    tail = cluster.get_chain("v")[-1]
 
     client = RawClient(cluster.get_nbd_uri("v")).open_export()
     cluster.exit_stack.callback(client.socket.close)
+    if event == "chain_change":
+        cluster.pause(tail)  # The acquisition is resent in the next epoch.
     client.socket.sendall(
         encode_request(WRITE, 0, BLOCK_SIZE, make_block("B")) + encode_request(DISCONNECT))
 

@@ -1,4 +1,4 @@
-# An export's age depends on the gateway's wall clock (open)
+# An export's age depended on the gateway's wall clock
 
 **Found by** an independent tester of the connectors (a model), from the code, and then shown with the program.
 
@@ -7,7 +7,9 @@ the config leader's by more than the export's age at the loss. The export then c
 
 **Cause.** `get_start_time` in `src/nvme/server.cc` subtracts the leader's `creation_time` from the gateway's own wall clock.
 
-**Proposed fix,** not built. The leader sends its Unix time beside `first_volume_age_ns`, and the gateway takes an export's age from that and its boot clock.
-Only with a leader of 0.3.0 would it use its own date.
+**Fix.** Each reply of the config service has its Unix time, and the gateway takes an export's age from that and its own monotonic clock. It adds the round trip, so an export
+looks older, never younger. Before the first reply every export counts as older than the file. Only with a config service of 0.3.0 does the gateway use its own date.
 
-**Test.** `test_export_age_uses_wall_clock.py`, expected to fail.
+**Cost.** Ten bytes in each reply. A gateway whose file is incomplete, and that has not reached the config service since its start, takes an export without a record for one with an unknown past.
+
+**Test.** `test_export_age_uses_wall_clock.py`, which failed before.

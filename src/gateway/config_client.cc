@@ -346,6 +346,11 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
     for (const auto& [gateway, host] : reply.gateway_hosts()) {
       gateway_hosts_[NodeId{gateway}] = host;
     }
+    if (reply.unix_time() != 0) {
+      clock_offset_ = reply.unix_time() - to_seconds(request_time_.time_since_epoch());
+    } else if (clock_offset_ == kUnknownClockOffset) {
+      clock_offset_.reset();
+    }
     if (reply.has_first_volume_age_ns()) {
       handler_.handle_first_volume_age(Duration(reply.first_volume_age_ns()) +
                                        (now - request_time_));

@@ -80,6 +80,11 @@ class ConfigClient {
   [[nodiscard]] Duration get_leader_silence() const {
     return loop_.get_time() - leader_update_time_;
   }
+  // See VolumeDirectory.
+  [[nodiscard]] std::optional<double> find_config_time() const {
+    return clock_offset_.transform(
+        [this](double offset) { return offset + to_seconds(loop_.get_time().time_since_epoch()); });
+  }
 
   void handle_update(NodeId sender, const proto::GatewayUpdate& update);
   void handle_connection_closed(NodeId peer);
@@ -167,6 +172,8 @@ class ConfigClient {
 
   std::uint64_t request_id_;
   TimePoint request_time_;
+  static constexpr double kUnknownClockOffset = std::numeric_limits<double>::infinity();
+  std::optional<double> clock_offset_ = kUnknownClockOffset;  // In seconds, from the loop's clock.
   Duration silence_limit_;
   bool is_request_in_flight_ = false;
   bool has_unsent_work_ = false;

@@ -65,6 +65,9 @@ class Gateway final : public VolumeDirectory,
   [[nodiscard]] bool needs_pinned_name(const proto::VolumeSpec& spec,
                                        const proto::ClientIdentity& identity) const override;
   void list_volumes(const std::string& tenant, ListCallback callback) override;
+  [[nodiscard]] std::optional<double> find_config_time() const override {
+    return config_.find_config_time();
+  }
   std::unique_ptr<Attachment> attach_volume(VolumeId volume,
                                             const proto::ClientIdentity& identity) override;
 

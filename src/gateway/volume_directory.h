@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ class VolumeDirectory {
   // Returns whether the plain name could lead a new `client` to another volume than it expects.
   [[nodiscard]] virtual bool needs_pinned_name(const proto::VolumeSpec& spec,
                                                const proto::ClientIdentity& client) const = 0;
+  // Returns an upper bound of the config service's Unix time in seconds, which is infinite before
+  // its first reply. Returns nullopt if its release does not tell it.
+  [[nodiscard]] virtual std::optional<double> find_config_time() const { return std::nullopt; }
   // An empty `tenant` lists the volumes of all tenants. Fails with kUnavailable.
   virtual void list_volumes(const std::string& tenant, ListCallback callback) = 0;
   // Attaches a volume that find_volume has returned. Inside that callback it always succeeds; later

@@ -14,9 +14,9 @@ constexpr std::size_t kMaxHandshakeCount = 4096;
 constexpr std::uint16_t kMaxControllerId = 0xffef;
 
 // Returns the seconds from this host's boot to the export's creation, or 0 if that was earlier.
-double get_start_time(const proto::NvmeExport& nvme_export) {
-  const double age =
-      to_seconds(std::chrono::system_clock::now().time_since_epoch()) - nvme_export.creation_time();
+double get_start_time(const proto::NvmeExport& nvme_export, const VolumeDirectory& directory) {
+  const double host_time = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  const double age = directory.find_config_time().value_or(host_time) - nvme_export.creation_time();
   return std::max(to_seconds(BootClock::now().time_since_epoch()) - age, 0.0);
 }
 
@@ -158,8 +158,9 @@ void Server::create_controller(Handshake& handshake, const ConnectRequest& reque
   }
   std::unique_ptr<Attachment> attachment =
       context_.memory_budget.has_connection_capacity(volume.id(), volume.tenant())
-          ? directory_.attach_volume(volume.id(), make_export_identity(volume.id(), nvme_export,
-                                                                       get_start_time(nvme_export)))
+          ? directory_.attach_volume(volume.id(),
+                                     make_export_identity(volume.id(), nvme_export,
+                                                          get_start_time(nvme_export, directory_)))
           : nullptr;
   if (attachment == nullptr) {
     handshake.refuse(StatusCode::kControllerBusy,

@@ -57,6 +57,7 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
       (*update.message.mutable_gateway_hosts())[id] = std::move(host);
     }
   }
+  update.message.set_unix_time(unix_time);
   if (const double time = state_.get_cluster().first_volume_time();
       time != 0 && time <= unix_time) {
     update.message.set_first_volume_age_ns(from_seconds(unix_time - time).count());

@@ -11,7 +11,6 @@ from ownership_support import restart_gateway
 from raw_nvme import RESERVATION_CONFLICT, Controller, NvmeError
 
 
-@pytest.mark.open_bug("clock_is_behind")
 @pytest.mark.parametrize("offset_seconds", [3600, 0], ids=["clock_is_behind", "control"])
 def test_outdated_export_cannot_write(cluster, tmp_path, offset_seconds):
     cluster.create_volume("v", "4M")

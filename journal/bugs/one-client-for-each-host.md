@@ -28,12 +28,18 @@ can end the entry of one that is down, and a reconnect that races with that wins
 A gateway that is down does not look for its clients' forks, so every later daemon with arguments of the same size would have passed for one. The first
 lookup that finds the process gone therefore records the time, and later daemons are unrelated.
 
+**A regression,** found by an independent tester of the fixes (a model): a volume's only writer was refused if it also had a younger reader on a second gateway, and had
+reconnected once only to read. That client's entry had replaced the writer's, and the last writer's process id counted only beside an older client. The condition was meant
+for a reused id, which is harmless: nothing has then been written since the process started. It is gone (`test_only_writer_is_refused.py`).
+
 **Cost.** A page and an inode in /dev/shm for each local client, and three listings of the host's gateways for each new one, on its shard's thread. The time was not measured.
 A process that has had a connection since before another client's write, or before a loss, is now refused on every gateway of the host.
 Two tests had used the second gateway to get a new client after a loss, and now disconnect the first.
 
 **Limits.** A connection is open until its gateway has seen it close or has exited. If that gateway is paused from before the close until the process has
-disconnected elsewhere, the connection counts as lost only afterwards, so the process stays a client until it writes and disconnects again.
+disconnected elsewhere, the connection counts as lost only afterwards, so the process stays a client until it writes and disconnects again. If another client
+writes first, it gets EPERM, which 0.3.0 did not give it. Ending the client when the gateway resumes would also end one whose socket was closed only after that other write.
+The kernel could tell at the disconnect whether the socket still has a peer, if the entry listed its sockets. That was not built, and the case `paused_gateway` is an expected failure.
 
 **Tests.** `test_outdated_process_switches_gateway.py`, `test_process_stays_outdated_after_failover.py`, `test_second_gateway_of_host.py`, and the mistakes
 `ENDED_CLIENT_IS_FORGOTTEN` and `ONLY_ACCESSES_ARE_SHARED` of `ownership.pml`. The simulator's gateways are on separate hosts.

@@ -9,8 +9,8 @@ namespace {
 
 using proto::ClientRecord;
 
-// The writer may be a client of the process that has ended. Its process id identifies it only on
-// this host, and only if the process already had that id, as an older client shows.
+// The writer may be a client of the process that has ended. Its process id identifies it on this
+// host. If an earlier process had that id, nothing has been written since this one started.
 bool has_written_last(const ClientRecord& client, std::span<const ClientRecord> related_clients,
                       const proto::Writer& writer) {
   const bool is_local =
@@ -19,8 +19,7 @@ bool has_written_last(const ClientRecord& client, std::span<const ClientRecord> 
   return std::ranges::any_of(related_clients, [&](const ClientRecord& related) {
     return is_same_client(related.identity(), client.identity()) &&
            (related.client_number() == writer.client_number() ||
-            (is_local && related.client_number() < writer.client_number() &&
-             related.identity().process_id() == writer.process_id()));
+            (is_local && related.identity().process_id() == writer.process_id()));
   });
 }
 

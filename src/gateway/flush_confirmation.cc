@@ -30,6 +30,16 @@ bool ClientSession::needs_flush_confirmation() const {
 }
 
 void ClientSession::send_flush_query() {
+  // Only a first access takes over what the process has seen through other gateways.
+  if (!record.has_first_access_index()) {
+    if (const auto related_clients = context_.client_store.find_related_clients(record);
+        !related_clients || !related_clients->empty()) {
+      if (is_saved() && !retry_timer_.is_running()) {
+        send_operation(OwnershipRequest::ACCESS);
+      }
+      return;
+    }
+  }
   count_probe("gateway.flush_query");
   OwnershipRequest request;
   request.set_operation(OwnershipRequest::QUERY);

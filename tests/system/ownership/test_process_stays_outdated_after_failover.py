@@ -37,7 +37,9 @@ def let_another_client_write(cluster):
     wait_for_owner(cluster, None)
 
 
-@pytest.mark.parametrize("event", ["gateway_down", "later_restart", "closed_socket"])
+@pytest.mark.open_bug("paused_gateway")
+@pytest.mark.parametrize("event",
+                         ["gateway_down", "later_restart", "closed_socket", "paused_gateway"])
 def test_lost_connection_no_longer_counts_on_other_gateways(cluster, event):
     create_volume(cluster)
     lost_connection = cluster.connect_client("v")
@@ -45,15 +47,24 @@ def test_lost_connection_no_longer_counts_on_other_gateways(cluster, event):
     if event == "closed_socket":
         lost_connection.handle = nbd.NBD()
         wait_for_connection_count(cluster, 0)
+    elif event == "paused_gateway":
+        cluster.pause("gateway-1")
+        lost_connection.handle = nbd.NBD()
     else:
         cluster.kill("gateway-1")
     write_and_disconnect(cluster, "A")
     if event == "later_restart":
         cluster.start("gateway-1")
         wait_until_serving(cluster)
+    elif event == "paused_gateway":
+        cluster.resume("gateway-1")
+        wait_for_connection_count(cluster, 0)
     let_another_client_write(cluster)
 
-    write_and_disconnect(cluster, "B")
+    with contextlib.suppress(nbd.Error):
+        write_and_disconnect(cluster, "B")
+
+    assert start_reader(cluster, gateway="gateway-2").read_character() == "B"
 
 
 @pytest.mark.parametrize("event", ["stays_open", "returns", "no_write"])

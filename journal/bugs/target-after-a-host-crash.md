@@ -13,4 +13,4 @@ The head writes the count into a barrier record, in format 4, so the other membe
 **Cost.** One more record when an owner is voided, and when it is then released. If B has not read since A became silent, A's writes are voided only by B's first write,
 and C is still refused: nothing then shows that A was silent when C connected. The same holds if A is an NVMe export.
 
-**Tests.** `test_migration_after_host_crash.py`, and the mistakes `VOID_OWNER_HAS_TARGETS` and `FLUSH_HAS_NO_TARGETS` of `ownership.pml`.
+**Tests.** `test_migration_after_host_crash.py`, which has an expected failure for that case, and the mistakes `VOID_OWNER_HAS_TARGETS` and `FLUSH_HAS_NO_TARGETS` of `ownership.pml`.

@@ -24,6 +24,21 @@ def test_target_of_the_successor_writes(cluster, does_host_return):
     assert target.try_write("C"), target.output
 
 
+@pytest.mark.open_bug
+def test_target_of_a_successor_that_has_not_read_writes(cluster):
+    create_volume(cluster)
+    first_machine = start_writer(cluster, "A")
+    cluster.kill("gateway-1")
+    first_machine.kill_process()
+
+    source, target = (cluster.start_vm("v", "gateway-2") for _ in range(2))
+    cluster.start("gateway-1")
+    require_condition(source.try_write("B", HOLD_TIMEOUT), f"source: output={source.output!r}")
+    source.quit_process()
+
+    assert target.try_write("C"), target.output
+
+
 def test_target_of_the_silent_owner_is_outdated_by_a_third_writer(cluster):
     create_volume(cluster)
     source = cluster.connect_client("v")

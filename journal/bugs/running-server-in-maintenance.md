@@ -14,3 +14,9 @@ Only naming the mode in `status` was the other option. But a copy on a server th
 
 **Tests.** `ServerInMaintenanceOrDrainingIsTheLastResortForASecondMember`, `BlockedCopyStartsWhenAServerInMaintenanceReturns`,
 `MissingCopyAvoidsAServerInMaintenance` and `test_running_server_in_maintenance.py`.
+
+## The deadline omitted these copies
+
+An independent tester (a model) replaced a disk in maintenance mode. The copies took 97 s at the budget, but the deadline was 87 s, and was withdrawn without cause.
+The deadline's prediction of destinations had been written at the same time as this fix, and still took the mode for a refusal. It now has a last level for these servers.
+`DeadlineIncludesTheCopiesThatAServerInMaintenanceTakes` fails without it.

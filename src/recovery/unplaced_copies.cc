@@ -2,21 +2,30 @@
 
 #include <algorithm>
 
+#include "recovery/placement.h"
+
 namespace catena::recovery {
 
 UnplacedCopies::UnplacedCopies(const Zone& zone) : zone_(zone) {
   for (const Server& server : zone.get_servers()) {
     const double headroom = server_headrooms_.emplace_back(
-        server.accepts_new_replicas() ? server.get_headroom(kNewCopyFloorPercent) : 0);
+        accepts_missing_copies(server) ? server.get_headroom(kNewCopyFloorPercent) : 0);
     headroom_ += headroom;
     for (std::size_t level = 0; level < levels_.size(); ++level) {
-      levels_[level].domains[get_domain(server.index, level)].headroom += headroom;
+      if (is_in_level(server.index, level)) {
+        levels_[level].domains[get_domain(server.index, level)].headroom += headroom;
+        levels_[level].headroom += headroom;
+      }
     }
   }
 }
 
 DomainIndex UnplacedCopies::get_domain(ServerIndex server, std::size_t level) const {
-  return level == kServerLevel ? server : zone_.get_server(server).location[level];
+  return level >= kServerLevel ? server : zone_.get_server(server).location[level];
+}
+
+bool UnplacedCopies::is_in_level(ServerIndex server, std::size_t level) const {
+  return zone_.get_server(server).view.is_in_maintenance == (level == kMaintenanceLevel);
 }
 
 void UnplacedCopies::add_copy(std::uint64_t bytes, const ReplicaList& peers) {
@@ -25,7 +34,7 @@ void UnplacedCopies::add_copy(std::uint64_t bytes, const ReplicaList& peers) {
   for (std::size_t level_index = 0; level_index < levels_.size(); ++level_index) {
     Level& level = levels_[level_index];
     absl::InlinedVector<DomainIndex, kCopyCount> avoided_domains;
-    double headroom = headroom_;
+    double headroom = level.headroom;
     for (const Replica* peer : peers) {
       const DomainIndex domain = get_domain(peer->server, level_index);
       if (std::ranges::count(avoided_domains, domain) == 0) {
@@ -50,6 +59,9 @@ void UnplacedCopies::add_inbound_bytes(double reclaimable_bytes,
   for (ServerIndex server = 0; server < server_headrooms_.size(); ++server) {
     double share = 0;
     for (std::size_t index = 0; index < levels_.size(); ++index) {
+      if (!is_in_level(server, index)) {
+        continue;
+      }
       const auto domain = levels_[index].domains.find(get_domain(server, index));
       share += levels_[index].share -
                (domain != levels_[index].domains.end() ? domain->second.avoiding_share : 0);

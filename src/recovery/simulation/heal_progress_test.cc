@@ -68,6 +68,15 @@ TEST(HealProgressTest, DeadlineAllowsForTheOnlyRackThatTakesTheNewCopies) {
   expect_heal_by_deadline(simulation);
 }
 
+TEST(HealProgressTest, DeadlineIncludesTheCopiesThatAServerInMaintenanceTakes) {
+  FlowSimulation simulation(
+      {.server_count = 3, .rack_count = 3, .usage = 0.6, .settings = {.server_bandwidth = kMiB}});
+  simulation.add_servers(1);
+  simulation.change_server(3, [](ServerView& view) { view.is_in_maintenance = true; });
+  simulation.remove_servers(std::vector<std::size_t>{0});
+  expect_heal_by_deadline(simulation);
+}
+
 TEST(HealProgressTest, HoldDownsAndRecoveryAtTheBudgetAreNotReported) {
   FlowSimulation simulation({.usage = 0.7, .settings = {.server_bandwidth = kMiB}});
   const auto servers = simulation.choose_servers(9);

@@ -764,6 +764,26 @@ TEST_F(RebuildTest, VolumeThatWasDeletedWhileAllItsServersWereDownStaysDeleted) 
 }
 
 // Asserts that a known issue still occurs. See journal/bugs/rebuild-restored-deleted-volume.md.
+TEST_F(RebuildTest, VolumeThatOnlyARemovedServerHoldsWaitsForTheOperator) {
+  const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
+  stop_nodes({old_chain[0]});
+  ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", old_chain[0])));
+  const std::vector<NodeId> chain = move_volume({old_chain[1], old_chain[2]});
+  stop_nodes(chain);
+  cluster_->roll_back_metadata({});
+  for (const NodeId server : chain) {
+    cluster_->erase_disk(server);
+    cluster_->start_node(server);
+  }
+  cluster_->start_node(old_chain[0]);
+  cluster_->get_monitor().allow_outdated_record(1);
+  world_.run_for(5s);
+
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_THAT(list_problems(), HasSubstr("may have been deleted"));
+  expect_read_to_wait(30s);
+}
+
 // A removed server holds "v1", which is deleted before more volumes than the servers list.
 class OldDeletionTest : public RebuildTest {
  protected:

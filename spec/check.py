@@ -102,6 +102,7 @@ class ExclusionBounds:
     max_restarts: int = 0
     has_old_disk: int = 0
     has_skips: int = 0
+    has_reversion: int = 0
 
 
 AnyBounds = (
@@ -109,6 +110,7 @@ AnyBounds = (
     | OwnershipBounds
 )
 EXCLUDED_OLD_DISK_BOUNDS = ExclusionBounds(max_restarts=1, has_old_disk=1)
+REVERSION_BOUNDS = ExclusionBounds(max_epoch=4, has_reversion=1)
 LATE_EXCLUSION_BOUNDS = ExclusionBounds(server_count=4, max_epoch_before_exclusion=2)
 CHAIN_READ_BOUNDS = LeaseBounds(server_count=4, max_epoch=3, has_chain_read=1)
 STANDBY_BOUNDS = Bounds(max_standby_changes=1)
@@ -135,6 +137,7 @@ SHORT_CHAIN_STAMP_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_fa
 FAST_BOUNDS: list[AnyBounds] = [
     ExclusionBounds(initial_members=0b111, max_restarts=1, has_old_disk=1, has_skips=1),
     EXCLUDED_OLD_DISK_BOUNDS,
+    REVERSION_BOUNDS,
     ExclusionBounds(max_epoch_before_exclusion=2),
     ExclusionBounds(initial_members=0b111, max_epoch_before_exclusion=2),
     THREE_WRITER_BOUNDS,
@@ -168,6 +171,7 @@ FULL_BOUNDS: list[AnyBounds] = [
     ExclusionBounds(initial_members=0b111, max_epoch=4),
     ExclusionBounds(initial_members=0b111, max_restarts=2, has_old_disk=1),
     ExclusionBounds(max_restarts=2, has_old_disk=1),
+    ExclusionBounds(max_epoch=4, max_restarts=1, has_old_disk=1, has_reversion=1),
     ExclusionBounds(initial_members=0b111, max_restarts=2, has_old_disk=1, has_skips=1),
     OwnershipBounds(client_count=2, max_timeouts=2, max_delays=2, max_restarts=1),
     OwnershipBounds(max_writes=2, max_delays=1, max_restarts=1),
@@ -199,6 +203,7 @@ MISTAKES: dict[str, AnyBounds] = {
     "CLOSED_SERVER_CONTINUES": ExclusionBounds(),
     "CLOSURE_PRECEDES_ADOPTION": ExclusionBounds(),
     "DECISION_IS_ADOPTED_AFTER_CLOSURE": ExclusionBounds(initial_members=0b111, max_epoch=4),
+    "REVERSION_FOLLOWS_RECORDING": REVERSION_BOUNDS,
     "RESTARTED_SERVER_CLOSES": EXCLUDED_OLD_DISK_BOUNDS,
     "RESTARTED_SERVER_SUFFICES_ALONE": EXCLUDED_OLD_DISK_BOUNDS,
     "CACHED_NAME_IS_NOT_CONFIRMED": NameReuseBounds(),

@@ -6,6 +6,7 @@
  * - The members of an epoch are ordered by server index.
  * - A commit is one step. An election abandons the proposal. A server would repeat its report.
  * - The notice names the committed epoch, where the code compares a digest.
+ * - With HAS_REVERSION 1, the runner may return to the old members at any time before it records.
  * - An old disk is a copy from before the exclusion, and its stamp reveals it.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
@@ -22,7 +23,7 @@ typedef Server {
   byte prepared_epoch;
   byte record;                /* The epoch that wrote it, or 0. A committed 0 is a gap. */
   bool is_committed;
-  bool has_decision;
+  byte decided_epoch;
 
   /* Lost in a restart. */
   byte sealed_epoch;
@@ -70,8 +71,11 @@ byte restarted_servers;       /* Since the exclusion. */
 /* The change of the first survivor. */
 mtype step = IDLE;
 byte runner;
+byte runner_epoch;
 byte runner_base_epoch;
 byte runner_members;
+byte runner_old_members;
+byte runner_successor;
 byte runner_survivors;
 byte runner_awaited_servers;
 bool is_runner_log_committed;
@@ -183,11 +187,21 @@ inline commit_epoch(new_epoch, new_members) {
   clear_proposal()
 }
 
+#define REVERSION_EPOCH (exclusion_epoch + 1)
+#define IS_REVERTING (runner_epoch == REVERSION_EPOCH)
+#define HAS_DECISION (SELF.decided_epoch != 0 && runner_base_epoch == active_epoch)
 #ifdef MISTAKE_DECISION_IS_ADOPTED_AFTER_CLOSURE
-#define IS_ADOPTABLE (SELF.has_decision && runner_base_epoch == active_epoch)
+#define IS_ADOPTABLE HAS_DECISION
 #else
-#define IS_ADOPTABLE (SELF.has_decision && runner_base_epoch == active_epoch && IS_OPEN)
+#define IS_ADOPTABLE (HAS_DECISION && (IS_OPEN || SELF.decided_epoch == REVERSION_EPOCH))
 #endif
+
+inline adopt_decision() {
+  if
+  :: SELF.decided_epoch == REVERSION_EPOCH -> commit_epoch(REVERSION_EPOCH, runner_old_members)
+  :: else -> commit_epoch(exclusion_epoch, runner_successor)
+  fi
+}
 
 inline handle_seal() {
   seal_replica(proposed_epoch);
@@ -204,7 +218,7 @@ inline handle_seal() {
   is_log_committed = is_log_committed || SELF.is_committed;
   log_record = (log_record == 0 -> USABLE_RECORD(active_epoch) : log_record);
   if
-  :: IS_ADOPTABLE -> commit_epoch(exclusion_epoch, runner_members)
+  :: IS_ADOPTABLE -> adopt_decision()
   :: else
   fi
 }
@@ -223,14 +237,14 @@ inline start_step(next_step) {
 inline handle_change_request() {
   if
   :: step == SEALING ->
-     seal_replica(exclusion_epoch);
+     seal_replica(runner_epoch);
      is_runner_log_committed = is_runner_log_committed || SELF.is_committed;
      runner_record = (runner_record == 0 -> USABLE_RECORD(runner_base_epoch) : runner_record)
   :: step == PREPARING ->
-     prepare_replica(exclusion_epoch, runner_base_epoch, is_runner_log_committed, runner_record)
-  :: step == RECORDING -> SELF.has_decision = true
+     prepare_replica(runner_epoch, runner_base_epoch, is_runner_log_committed, runner_record)
+  :: step == RECORDING -> SELF.decided_epoch = runner_epoch
   :: step == ACTIVATING ->
-     SELF.has_decision = true;
+     SELF.decided_epoch = runner_epoch;
      if
      :: SELF.active_epoch == 0 -> activate_replica(runner_members)
      :: else
@@ -238,13 +252,16 @@ inline handle_change_request() {
   fi;
   runner_awaited_servers = runner_awaited_servers & ~BIT(self);
   if
-  :: runner_awaited_servers == 0 && servers[runner].may_take_step ->
+  :: runner_awaited_servers == 0 &&
+     (IS_REVERTING -> servers[runner].sealed_epoch == runner_epoch
+                    : servers[runner].may_take_step) ->
      if
      :: step == SEALING -> start_step(PREPARING)
 #ifdef MISTAKE_ACTIVATION_PRECEDES_RECORDING
      :: step == PREPARING -> start_step(ACTIVATING)
 #else
-     :: step == PREPARING -> start_step(RECORDING)
+     :: step == PREPARING && !IS_REVERTING -> start_step(RECORDING)
+     :: step == PREPARING && IS_REVERTING -> start_step(ACTIVATING)
 #endif
      :: step == RECORDING -> start_step(ACTIVATING)
      :: else
@@ -262,7 +279,7 @@ inline close_exclusion() {
 #endif
   if
 #ifndef MISTAKE_CLOSURE_PRECEDES_ADOPTION
-  :: IS_ADOPTABLE -> commit_epoch(exclusion_epoch, runner_members)
+  :: IS_ADOPTABLE -> adopt_decision()
 #endif
 #ifndef MISTAKE_RESTARTED_SERVER_CLOSES
   :: !IS_ADOPTABLE && CONTAINS(restarted_servers, self) ->
@@ -295,8 +312,14 @@ inline restore_old_disk() {
   SELF.prepared_epoch = CONTAINS(INITIAL_MEMBERS, self);
   SELF.record = 0;
   SELF.is_committed = false;
-  SELF.has_decision = false
+  SELF.decided_epoch = 0
 }
+
+#ifdef MISTAKE_REVERSION_FOLLOWS_RECORDING
+#define MAY_REVERT (step == PREPARING || step == RECORDING)
+#else
+#define MAY_REVERT (step == PREPARING)
+#endif
 
 proctype server(byte self) {
 end:
@@ -316,7 +339,7 @@ end:
   :: d_step {
        SELF.active_epoch == 0 && SELF.sealed_epoch == active_epoch &&
        SELF.prepared_epoch == active_epoch && CONTAINS(active_members, self) ->
-       SELF.has_decision = false;
+       SELF.decided_epoch = 0;
        activate_replica(active_members)
      }
   :: d_step {
@@ -342,18 +365,34 @@ end:
        step == IDLE && SELF.base_epoch != 0 && SERVES(self, SELF.base_epoch) &&
        IS_AFFECTED(SELF.members) && LOWEST(SURVIVORS(SELF.members)) == BIT(self) ->
        runner = self;
+       runner_epoch = exclusion_epoch;
        runner_base_epoch = SELF.base_epoch;
+       runner_old_members = SELF.members;
+       runner_successor = SUCCESSOR(SELF.members);
        runner_survivors = SURVIVORS(SELF.members);
        runner_members = SUCCESSOR(SELF.members);
        start_step(SEALING)
      }
   :: d_step {
-       CONTAINS(runner_awaited_servers, self) && SELF.may_take_step &&
+       CONTAINS(runner_awaited_servers, self) && SELF.may_take_step && !IS_REVERTING &&
        (step == SEALING -> SELF.sealed_epoch < exclusion_epoch && ACCEPTS_SEAL
                          : SELF.sealed_epoch == exclusion_epoch) ->
        handle_change_request()
      }
-  :: d_step { IS_ADOPTABLE -> commit_epoch(exclusion_epoch, runner_members) }
+  :: d_step {
+       HAS_REVERSION && self == runner && !IS_REVERTING && MAY_REVERT && SELF.may_take_step &&
+       SELF.sealed_epoch == exclusion_epoch ->
+       runner_epoch = REVERSION_EPOCH;
+       runner_members = runner_old_members;
+       start_step(SEALING)
+     }
+  :: d_step { /* The requests name the processes that have answered the runner's probe. */
+       IS_REVERTING && CONTAINS(runner_awaited_servers, self) && SELF.first_prepared_epoch != 0 &&
+       SELF.first_prepared_epoch <= runner_base_epoch &&
+       (step == SEALING -> SELF.sealed_epoch < runner_epoch : SELF.sealed_epoch == runner_epoch) ->
+       handle_change_request()
+     }
+  :: d_step { IS_ADOPTABLE -> adopt_decision() }
   :: d_step {
        exclusion_epoch != 0 && !CONTAINS(excluded_servers | closed_servers, self) ->
        close_exclusion()
@@ -383,7 +422,7 @@ proctype config_service() {
 end:
   do
   :: atomic {
-       highest_epoch < MAX_EPOCH - (exclusion_epoch == 0) && MAY_PROPOSE ->
+       highest_epoch < MAX_EPOCH - (exclusion_epoch == 0) * (1 + HAS_REVERSION) && MAY_PROPOSE ->
        select(set : 3 .. ALL_SERVERS);
        d_step {
          clear_proposal();
@@ -417,6 +456,7 @@ end:
        d_step {
          highest_epoch++;
          exclusion_epoch = highest_epoch;
+         highest_epoch = highest_epoch + HAS_REVERSION;
          excluded_servers = set;
          temporary_server = LOWEST(ALL_SERVERS & ~set & ~active_members);
          set = 0
@@ -450,7 +490,7 @@ end:
        FOR_SERVERS(self) {
          count_serving_members();
          assert(!IS_ACTIVE || count != SELF.members || SELF.active_epoch == active_epoch ||
-                (SELF.active_epoch == exclusion_epoch && runner_base_epoch == active_epoch))
+                (SELF.active_epoch == runner_epoch && runner_base_epoch == active_epoch))
        }
        self = 0
      }

@@ -13,7 +13,6 @@ A probe before the first seal was rejected: it costs two more messages for each 
 
 **Cost.** The survivor's own seal no longer overlaps the round trip.
 
-**What remains.** A temporary member that fails or lacks the space after its seal still stalls the volume until there is a leader
-(`KnownIssueTemporaryMemberThatFailsAfterItsSealStallsTheReturnedChain`).
+**Later.** A temporary member that fails or lacks the space after its seal needed [a way back](temporary-member-failed-after-its-seal.md).
 
 **Test.** `ExclusionTest.LostTemporaryMemberDoesNotStallTheReturnedChain`.

@@ -318,24 +318,79 @@ TEST_F(ExclusionTest, LostTemporaryMemberDoesNotStallTheReturnedChain) {
   expect_healing_without_loss();
 }
 
-// Asserts that a known issue still occurs. See journal/bugs/exclusion-sealed-healthy-chain.md.
-TEST_F(ExclusionTest, KnownIssueTemporaryMemberThatFailsAfterItsSealStallsTheReturnedChain) {
-  start_chain();
-  cut_off(kHeadAndTail);
-  wait_for_notice();
-  world_.run_for(5ms);
-  stop_config_service();
-  get_guest().write(kFirstBlock);
-  wait_for_message([](const Message& message) {
-    return message.type == MessageType::kChangeRequest &&
-           parse_body<proto::ChangeRequest>(message).step() == proto::ChangeRequest::PREPARE;
-  });
+// In a config outage, the temporary member fails after the lone survivor has sealed itself.
+class ReversionTest : public ExclusionTest {
+ protected:
+  ReversionTest() {
+    start_chain();
+    cut_off(kHeadAndTail);
+    wait_for_notice();
+    world_.run_for(5ms);
+    stop_config_service();
+    get_guest().write(kFirstBlock);
+    wait_for_step(proto::ChangeRequest::PREPARE);
+  }
+
+  void wait_for_step(proto::ChangeRequest::Step step) {
+    wait_for_message([step](const Message& message) {
+      return message.type == MessageType::kChangeRequest &&
+             parse_body<proto::ChangeRequest>(message).step() == step;
+    });
+  }
+
+  void expect_stall_until_a_leader_runs() {
+    world_.run_for(30s);
+    EXPECT_FALSE(get_guest().is_idle());
+    start_config_service();
+    expect_healing_without_loss();
+  }
+};
+
+TEST_F(ReversionTest, OldMembersContinueOnceAllHaveReturned) {
   stop_nodes({find_temporary_member()});
+  world_.run_for(20s);
   cluster_->get_network().heal();
-  world_.run_for(30s);
-  EXPECT_FALSE(get_guest().is_idle());
+  get_guest().queue_operations(20);
+  workload_->wait_until_idle("I/O without the config service", 30s);
   start_config_service();
   expect_healing_without_loss();
+}
+
+TEST_F(ReversionTest, LaterLeaderLearnsOfItWithoutTheSurvivor) {
+  stop_nodes({find_temporary_member()});
+  cluster_->get_network().heal();
+  workload_->wait_until_idle("a write without the config service", 30s);
+  stop_nodes(survivors_);
+  start_config_service();
+  complete_write(kFirstBlock);
+  expect_healing_without_loss();
+}
+
+TEST_F(ReversionTest, SlowTemporaryMemberStillJoinsWhileAnOldMemberIsMissing) {
+  const NodeId temporary_member = find_temporary_member();
+  cluster_->get_network().heal();
+  cluster_->get_network().isolate(temporary_member);
+  cluster_->get_network().isolate(excluded_.front());
+  world_.run_for(20s);
+  cluster_->get_network().heal();
+  cluster_->get_network().isolate(excluded_.front());
+  workload_->wait_until_idle("a write without the config service", 30s);
+  start_config_service();
+  expect_healing_without_loss();
+}
+
+TEST_F(ReversionTest, RestartedOldMemberLeavesTheChangeToTheLeader) {
+  stop_nodes({find_temporary_member(), excluded_.front()});
+  cluster_->get_network().heal();
+  cluster_->start_node(excluded_.front());
+  expect_stall_until_a_leader_runs();
+}
+
+TEST_F(ReversionTest, SuccessorThatMayBeRecordedIsNotGivenUp) {
+  wait_for_step(proto::ChangeRequest::RECORD);
+  stop_nodes({find_temporary_member()});
+  cluster_->get_network().heal();
+  expect_stall_until_a_leader_runs();
 }
 
 TEST_F(ExclusionTest, RemovalAndSalvageRespectAnUnrecordedTemporaryMember) {

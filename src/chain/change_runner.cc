@@ -50,8 +50,9 @@ void ChangeRunner::start_standby() {
   start_timer();
 }
 
-void ChangeRunner::start_exclusion() {
+void ChangeRunner::start_exclusion(Epoch reversion_epoch) {
   is_exclusion_ = true;
+  reversion_epoch_ = reversion_epoch;
   start_step(Request::SEAL);
 }
 
@@ -69,6 +70,10 @@ void ChangeRunner::handle_lease_revocation_reply(const LeaseRevocation& revocati
 }
 
 void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) {
+  if (reply.incarnation() != 0 && reply.epoch() == get_epoch()) {
+    handle_excluded_member_reply(sender, reply.incarnation());
+    return;
+  }
   if (is_finished() || reply.epoch() != get_epoch() || reply.step() != step_ ||
       !awaited_servers_.contains(sender)) {
     return;
@@ -98,7 +103,7 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
     }
   } else if (is_exclusion_) {
     count_probe("chain.exclusion_change_refused");
-    abandon_exclusion();
+    may_revert_exclusion() ? send_exclusion_refusals() : abandon_exclusion();
   } else if (!participant.was_member && !is_standby_) {
     handle_join_failure(sender, reply.result() == proto::ChangeReply::OUT_OF_SPACE);
   } else if (reply.result() == proto::ChangeReply::SUPERSEDED) {
@@ -131,19 +136,63 @@ void ChangeRunner::reject_joining_servers() {
     timer_.cancel();
   } else if (!std::ranges::all_of(coordinator_.get_participants(), &Participant::was_member)) {
     count_probe("chain.delegated_change_reverted");
-    ChangeCoordinator reversion(record_, get_epoch() + 1);
-    for (const Participant& participant : coordinator_.get_participants()) {
-      if (participant.was_member) {
-        reversion.add_member(participant.member, participant.incarnation);
-      }
+    revert_to_old_members(get_epoch() + 1);
+  }
+}
+
+void ChangeRunner::revert_to_old_members(Epoch epoch) {
+  ChangeCoordinator reversion(record_, epoch);
+  for (const Participant& participant : coordinator_.get_participants()) {
+    if (participant.was_member) {
+      reversion.add_member(participant.member, participant.incarnation);
     }
-    coordinator_ = std::move(reversion);
-    start_step(Request::SEAL);
+  }
+  coordinator_ = std::move(reversion);
+  start_step(Request::SEAL);
+}
+
+bool ChangeRunner::may_revert_exclusion() const {
+  const Participant& last_member = coordinator_.get_members().back();
+  return is_exclusion_ && !is_finished() && reversion_epoch_ != 0 && step_ == Request::PREPARE &&
+         !last_member.was_member && awaited_servers_.contains(last_member.server);
+}
+
+// All must answer the same round, because the temporary member is of no use afterwards.
+void ChangeRunner::probe_excluded_members() {
+  Request probe;
+  probe.set_volume_id(log_.get_volume());
+  probe.set_epoch(get_epoch());
+  probe.set_base_epoch(get_previous_epoch());
+  for (Participant& participant : coordinator_.get_participants()) {
+    if (!coordinator_.is_member(participant)) {
+      participant.incarnation = 0;
+      send_protobuf(context_.transport, participant.server, Lane::kData,
+                    MessageType::kChangeRequest, probe);
+    }
+  }
+}
+
+void ChangeRunner::handle_excluded_member_reply(NodeId sender, std::uint64_t incarnation) {
+  Participant* participant = coordinator_.find_participant(sender);
+  if (participant == nullptr || !may_revert_exclusion()) {
+    return;
+  }
+  participant->incarnation = incarnation;
+  if (std::ranges::all_of(coordinator_.get_participants(), [this](const Participant& other) {
+        return coordinator_.is_member(other) || other.incarnation != 0;
+      })) {
+    count_probe("chain.exclusion_change_reverted");
+    is_exclusion_ = false;
+    revert_to_old_members(reversion_epoch_);
   }
 }
 
 void ChangeRunner::abandon_exclusion() {
   timer_.cancel();
+  send_exclusion_refusals();
+}
+
+void ChangeRunner::send_exclusion_refusals() {
   const ExclusionRequest request{log_.get_volume(), get_previous_epoch(), get_epoch()};
   for (const NodeId gateway : gateways_) {
     context_.transport.send(gateway, Lane::kData, MessageType::kExclusionRefusal,
@@ -350,6 +399,9 @@ void ChangeRunner::handle_timeout() {
   } else if (is_overdue && step_ == Request::PROBE) {
     timer_.cancel();
   } else if (timeout_count_ < kMaxTimeoutCount || timeout_count_ % kMaxTimeoutCount == 0) {
+    if (timeout_count_ >= kMaxTimeoutCount && may_revert_exclusion()) {
+      probe_excluded_members();
+    }
     send_requests();
   }
 }

@@ -26,7 +26,10 @@ namespace catena {
 // The first survivor of an exclusion runs the steps without the excluded members, whose leases it
 // has revoked. It seals itself last, so that the old chain stays intact unless the others take
 // part. Every new member stores the decision before any is activated. It gives up at the first
-// refusal, and the leader takes over when the exclusion is closed.
+// refusal, and the leader takes over when the exclusion is closed. If a temporary member does not
+// prepare, and the exclusion stays open, the old members continue in the next epoch once all of
+// them answer a probe. That is a delegated change, which no decision of the exclusion can have
+// preceded.
 class ChangeRunner {
  public:
   using LocalHandler = std::function<void(const proto::ChangeRequest&)>;
@@ -41,7 +44,8 @@ class ChangeRunner {
 
   void start() { start_step(proto::ChangeRequest::PROBE); }
   void start_standby();
-  void start_exclusion();
+  // See ExclusionNotice for `reversion_epoch`.
+  void start_exclusion(Epoch reversion_epoch);
   // Adds a gateway that is told the new chain.
   void add_gateway(NodeId gateway);
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);
@@ -70,6 +74,11 @@ class ChangeRunner {
   [[nodiscard]] bool has_full_member() const;
   [[nodiscard]] proto::ChainDecision make_decision() const;
   void revoke_leases();
+  [[nodiscard]] bool may_revert_exclusion() const;
+  void probe_excluded_members();
+  void handle_excluded_member_reply(NodeId sender, std::uint64_t incarnation);
+  void revert_to_old_members(Epoch epoch);
+  void send_exclusion_refusals();
   // Returns true, and finishes the step later, while an excluded member may answer a read.
   bool wait_for_leases();
   [[nodiscard]] bool is_own_seal_deferred() const;
@@ -90,6 +99,7 @@ class ChangeRunner {
   bool is_standby_ = false;
   bool is_exclusion_ = false;
   bool is_forwarding_ = false;
+  Epoch reversion_epoch_ = 0;  // Of an exclusion.
   Step step_ = proto::ChangeRequest::PROBE;
   std::set<NodeId> awaited_servers_;
   int timeout_count_ = 0;  // Since the last reply.

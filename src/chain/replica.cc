@@ -273,10 +273,11 @@ void Replica::handle_delegated_change(const proto::DelegatedChange& change) {
   }
 }
 
-void Replica::start_exclusion_change(const proto::DelegatedChange& change, NodeId gateway) {
+void Replica::start_exclusion_change(const proto::DelegatedChange& change, Epoch reversion_epoch,
+                                     NodeId gateway) {
   change_runner_ = make_change_runner(change);
   change_runner_->add_gateway(gateway);
-  change_runner_->start_exclusion();
+  change_runner_->start_exclusion(reversion_epoch);
 }
 
 bool Replica::join_exclusion_change(NodeId gateway) {

@@ -40,7 +40,8 @@ class Replica {
 
   // The change of an exclusion, which tells `gateway` the successor. Starting it requires a member
   // that serves the previous epoch. Joining it returns false unless it runs.
-  void start_exclusion_change(const proto::DelegatedChange& change, NodeId gateway);
+  void start_exclusion_change(const proto::DelegatedChange& change, Epoch reversion_epoch,
+                              NodeId gateway);
   bool join_exclusion_change(NodeId gateway);
   void stop_exclusion_change();
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);

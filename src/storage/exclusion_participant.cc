@@ -81,7 +81,7 @@ void ExclusionParticipant::handle_gateway_request(NodeId gateway, const Exclusio
     }
     if (const auto change =
             may_end_epoch(request.volume, request.base_epoch) ? plan_change(*log) : std::nullopt) {
-      replica->start_exclusion_change(*change, gateway);
+      replica->start_exclusion_change(*change, notice_.reversion_epoch(), gateway);
       return;
     }
   }

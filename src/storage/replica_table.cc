@@ -240,7 +240,16 @@ void ReplicaTable::store_stamp(const proto::DiskStamp& stamp, Callback on_durabl
 }
 
 void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
-  if (request.base_epoch() != 0) {
+  if (request.base_epoch() != 0 && request.step() == proto::ChangeRequest::PROBE) {
+    if (const Replica* replica = find_replica(request.volume_id());
+        replica != nullptr && replica->find_member(request.base_epoch()) != nullptr) {
+      proto::ChangeReply reply;
+      reply.set_volume_id(request.volume_id());
+      reply.set_epoch(request.epoch());
+      reply.set_incarnation(config_link_.get_incarnation());
+      send_protobuf(context_.transport, sender, Lane::kData, MessageType::kChangeReply, reply);
+    }
+  } else if (request.base_epoch() != 0) {
     exclusion_.handle_change_request(sender, request);
   } else if (request.incarnation() == config_link_.get_incarnation()) {
     apply_change_request(sender, request);

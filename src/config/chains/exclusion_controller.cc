@@ -260,6 +260,7 @@ void ExclusionController::try_open_exclusion() {
   }
   const bool is_confirmed = std::exchange(outage_, std::nullopt)->is_confirmed;
   record_ = make_exclusion_record(chains_, chains_.allocate_zone_epoch());
+  chains_.allocate_zone_epoch();  // The notices' reversion_epoch.
   count_probe("config.exclusion_opened");
   spdlog::info("exclusion epoch={} has participant_count={} of server_count={}", record_.epoch(),
                record_.participants_size(), chains_.health.get_servers().size());

@@ -131,6 +131,7 @@ void send_exclusion_notices(ChainTable& chains, bool is_confirmed) {
     }
     proto::ExclusionNotice& notice = notices[id] = common;
     notice.set_epoch_digest(chains.get_inventory(id).epoch_digest);
+    notice.set_reversion_epoch(record.epoch() + 1);
     if (const NodeId temporary{participant.temporary_server()}; temporary != NodeId::kNone) {
       proto::Member& member = *notice.mutable_temporary_member();
       member.set_server(participant.temporary_server());

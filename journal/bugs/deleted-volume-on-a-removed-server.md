@@ -20,6 +20,9 @@ three for each, and sends the shares that have changed. A rebuild treats a volum
 **Cost.** Up to 2 KiB in each server's metadata, and one write of it on up to six servers for a deletion. The leader sorts the live ids at most every 2 s, and only after a creation or deletion.
 
 **Limits.** A share holds 500 to 1,000 ranges and omits its highest ones, which needs more replicas than that on each server, with deleted ids between all of them.
-A forced rebuild that misses all three servers of a range forgets it. A deletion from before the last rebuild by an earlier version is known only if that rebuild has tracked it.
+A deletion from before the last rebuild by an earlier version is known only if that rebuild has tracked it.
 
-**Tests.** `OldDeletionTest` and `test_removed_server_returns_with_deleted_volume.py`.
+An independent tester (a model) saw in the code that a forced rebuild which missed all three servers of a range forgot it for good, because their next shares replaced it. The leader now tracks
+the ids in the share of a returning server, except those that the store lists.
+
+**Tests.** `OldDeletionTest`, `MissedOldDeletionTest` and `test_removed_server_returns_with_deleted_volume.py`.

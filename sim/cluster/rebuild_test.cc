@@ -787,13 +787,14 @@ TEST_F(RebuildTest, VolumeThatOnlyARemovedServerHoldsWaitsForTheOperator) {
 // A removed server holds "v1", which is deleted before more volumes than the servers list.
 class OldDeletionTest : public RebuildTest {
  protected:
-  OldDeletionTest() : server_(start_with_volume().front()), backup_(save_store()) {
+  explicit OldDeletionTest(const ClusterOptions& options = {}, int round_count = 30)
+      : server_(start_with_volume(options).front()), backup_(save_store()) {
     stop_nodes({server_});
     execute_request(fmt::format("remove_server {{ server: '{}' }}", server_)).value();
     world_.run_for(10s);
     workload_->delete_volume(get_guest().get_volume());
-    for (int round = 0; round < 30; ++round) {
-      if (round % 6 == 0) {
+    for (int round = 0; round < round_count; ++round) {
+      if (round % (round_count / 5) == 0) {
         execute_request(fmt::format("create_volume {{ name: 'kept{}' size_bytes: 4096 }}", round))
             .value();
       }
@@ -837,6 +838,34 @@ TEST_F(OldDeletionTest, ReplicaIsDeletedIfTheServerReturnsAfterTwoRebuilds) {
   cluster_->start_node(server_);
   world_.run_for(10s);
   EXPECT_THAT(list_problems(), Not(HasSubstr("catena config rebuild")));
+  expect_only_kept_volumes();
+}
+
+// The parameter selects the one server of four that reports to a forced rebuild.
+class MissedOldDeletionTest : public OldDeletionTest, public ::testing::WithParamInterface<int> {
+ protected:
+  MissedOldDeletionTest() : OldDeletionTest({.server_count = 5, .rack_count = 5}, 50) {}
+};
+INSTANTIATE_TEST_SUITE_P(EachServer, MissedOldDeletionTest, ::testing::Range(0, 4));
+
+TEST_P(MissedOldDeletionTest, ReturningServersRestoreTheirShares) {
+  std::vector<NodeId> missed = cluster_->list_nodes(Role::kStorage);
+  std::erase(missed, server_);
+  missed.erase(missed.begin() + GetParam());
+  stop_nodes(missed);
+  restore_store({});
+  ASSERT_EQ(rebuild_store(true), "");
+  for (const NodeId server : missed) {
+    cluster_->start_node(server);
+  }
+  world_.run_for(10s);
+  if (cluster_->get_metadata().get_volume_names().size() < 5) {
+    ASSERT_EQ(rebuild_store(), "");
+  }
+  restore_store({});
+  cluster_->start_node(server_);
+  world_.run_for(5s);
+  ASSERT_EQ(rebuild_store(), "");
   expect_only_kept_volumes();
 }
 

@@ -47,9 +47,9 @@ void CommandSender::announce_deleted_ids() {
     return;
   }
   const MetadataState& committed = chains_.catalog.committed;
-  if (const decltype(share_inputs_) inputs(committed.get_volume_names().size(),
-                                           committed.get_cluster().last_volume_id(),
-                                           committed.get_server_numbers());
+  if (const decltype(share_inputs_) inputs(
+          committed.get_volume_names().size(), committed.get_id_ranges().size(),
+          committed.get_cluster().last_volume_id(), committed.get_server_numbers());
       std::exchange(share_inputs_, inputs) != inputs) {
     deleted_id_shares_ = make_deleted_id_shares(committed);
   }

@@ -70,8 +70,8 @@ class CommandSender {
   std::vector<NodeId> queued_servers_;
   google::protobuf::RepeatedField<std::uint32_t> announced_gateways_;
   std::map<NodeId, proto::DeletedIdShare> deleted_id_shares_;
-  // The count of live volumes, the last volume id and the servers from which they were made.
-  std::tuple<std::size_t, VolumeId, IntervalSet> share_inputs_;
+  // What they were made from: the counts of live volumes and id ranges, the last id, the servers.
+  std::tuple<std::size_t, std::size_t, VolumeId, IntervalSet> share_inputs_;
   Task send_task_;
   PeriodicTask deletion_task_;
 };

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "config/api/server_skip.h"
 #include "config/catalog/missed_servers.h"
+#include "config/rebuild/deleted_ids.h"
 #include "config/rebuild/missed_specs.h"
 
 namespace catena::config {
@@ -160,6 +161,7 @@ proto::RegistrationReply Leader::handle_registration(NodeId sender,
       count_probe("config.missed_deletion_applied");
       components_.chains.delete_volume(id);
     }
+    track_missed_deletions(catalog_, registration.deleted_id_share());
     merge_missed_specs(catalog_, registration);
   }
   if (needs_registration(server)) {

@@ -79,6 +79,21 @@ std::map<NodeId, proto::DeletedIdShare> make_deleted_id_shares(const MetadataSta
   return shares;
 }
 
+void track_missed_deletions(Catalog& catalog, const proto::DeletedIdShare& share) {
+  IntervalSet ids;
+  for (const Interval range : list_deleted_ranges(share)) {
+    // This store assigns the higher ids.
+    ids.add({range.begin, std::min(range.end, catalog.get_cluster().last_rebuilt_volume_id() + 1)});
+  }
+  ids.remove_all(list_tracked_ids(catalog.committed));
+  for (const auto& [id, record] : catalog.committed.get_volumes()) {
+    ids.remove({id, id + 1});
+  }
+  for (const Interval range : ids.get_intervals()) {
+    catalog.write_id_range(range);
+  }
+}
+
 std::vector<Interval> list_deleted_ranges(const proto::DeletedIdShare& share) {
   std::vector<Interval> ranges;
   std::uint64_t end = 0;

@@ -77,6 +77,10 @@ void LayerMerger::end_turn(Outcome outcome) {
     merging_replicas_.erase(task.layers.get());
   } else {
     count_probe("store.layer_merge_blocked");
+    // Another deletion may make the destination an upper map, which must then move first.
+    if (state_.maps.is_exhausted()) {
+      task = {task.layers};
+    }
     state_.io.start_timer(kRetryDelay, [this, task = std::move(task)] {
       tasks_.push_back(task);
       state_.io.request_progress();
@@ -194,11 +198,14 @@ LayerMerger::Outcome LayerMerger::finish_map(Task& task, BlockMap& source) {
 // Appends wait while the overlays are full, so a merge leaves them a margin.
 bool LayerMerger::has_overlay_space(const BlockMap& destination) {
   // Only a move can then free a page. Its entries take the checkpoint's space for records.
+  // A destination that keeps its tombstones may need more pages than the move frees, so it leaves
+  // half of that space to a later merge.
   if (state_.maps.is_exhausted()) {
     const StoreGeometry& geometry = state_.superblock.geometry;
+    const bool can_compact = destination.tombstone_merging == TombstoneMerging::kAcrossUnwritten;
     return (state_.maps.get_overlay_size() * sizeof(MapEntry)) +
                state_.replicas.get_record_bytes() <
-           geometry.get_max_record_bytes();
+           geometry.get_max_record_bytes() / (can_compact ? 1 : 2);
   }
   const MergePolicy& policy = state_.maps.get_policy();
   return destination.overlay.size() <=

@@ -7,7 +7,6 @@ from harness import convert_setup_errors, wait_until
 MERGE_TIMEOUT = 30
 
 
-@pytest.mark.open_bug("newest_first")
 @pytest.mark.parametrize("deleted_names", ["ba", "ab"], ids=["newest_first", "oldest_first"])
 def test_deletion_of_all_snapshots_frees_the_store(empty_cluster, deleted_names):
     """200 blocks were written before each of v@a and v@b, and then parts of blocks were trimmed."""

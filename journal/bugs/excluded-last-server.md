@@ -16,8 +16,10 @@ servers were at the reserve or beyond, which is a known issue. One of those also
 99% full, for 15 s after the read errors had ended. That chain still completed about 100 writes a second, and the delay is not diagnosed.
 
 **Cost, found by an independent tester (a model).** If that server's fault lasts, a write waited 5.7 to 9.7 s after a healthy member had
-returned, against 0.1 s before. The cause was not traced. If the fault has ended, it waited 0.0 s against 28.5 s, so the fix stays.
-`test_write_completes_when_a_healthy_member_returns` shows the cost in 5 of 10 runs. A strict version, which waited until the faulty
-server had joined, timed out in its setup in 4 of 10.
+returned, against 0.1 s before. If the fault has ended, it waited 0.0 s against 28.5 s, so the fix stays.
+
+**Traced, and not fixed.** In one of seven real runs the faulty server joined, and the write then took 8.7 s. `volume explain` showed one change for 5 s and another for 3 s, which are the timeouts of a delegated change and of
+an unresponsive member. So the return probably starts a background change of the stalled chain, which waits for the faulty member. That member has too few observers for a slow verdict. Starting no background change while a chain
+stalls would be the next thing to try. `ExpectedFailureTest.WriteWaitsForAFaultyLastResortAfterAHealthyServerHasReturned` shows a wait of 5 s in the simulator, and replaces a system test that showed it only in some runs.
 
 **Test.** `ReplicaWhoseCopyKeptFailingTakesTheWritesIfNoOtherServerCan`.

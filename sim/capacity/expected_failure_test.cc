@@ -92,6 +92,47 @@ TEST(ExpectedFailureTest, StarvedHostLeavesItsChainsInALightlyLoadedZone) {
   }
 }
 
+// The busiest volume has one copy left, and the only server for a second one loses large packets.
+// A write waits for over 2 s after the return.
+TEST(ExpectedFailureTest, WriteWaitsForAFaultyLastResortAfterAHealthyServerHasReturned) {
+  constexpr Duration kReturnDelay = 1s;
+  VolumeId busiest_volume = 0;
+  Duration longest_latency{0};
+  const auto start_fault = [&](FaultContext& context) {
+    context.load.set_observer([&](VolumeId volume, Duration, Duration latency) {
+      if (volume == busiest_volume) {
+        longest_latency = std::max(longest_latency, latency);
+      }
+    });
+    busiest_volume = context.load.get_busiest_volume();
+    CapacityZone& zone = context.zone;
+    const std::vector<NodeId> members =
+        context.redundancy.list_members(context.load.get_busiest_volume());
+    // By then it has joined as a temporary member.
+    zone.get_world().get_loop().start_timer(kReturnDelay / 2, [&zone, members] {
+      for (const NodeId server : zone.list_nodes(Role::kStorage)) {
+        if (std::ranges::count(members, server) == 0) {
+          zone.get_link(server).options.max_message_size = 1400;
+        }
+      }
+    });
+    zone.stop_node(members[1]);
+    zone.stop_node(members[2]);
+    zone.get_world().get_loop().start_timer(kReturnDelay,
+                                            [&zone, members] { zone.start_node(members[1]); });
+  };
+  ExperimentOptions options{.zone = {.server_count = 4, .servers_per_host = 1},
+                            .load = {.volumes_per_server = 1, .requests_per_server = 5},
+                            .fault_seconds = 15,
+                            .heal_seconds = 1};
+  const Scenario scenario{
+      .name = "last-resort", .target = Target::kHeal, .start_fault = start_fault};
+  for (; longest_latency < (kReturnDelay / 2) + 2s; ++options.seed) {
+    ASSERT_LT(options.seed, 20);
+    run_experiment(scenario, options);
+  }
+}
+
 // A commit takes up to twice maximum_commit_latency, and a creation needs several in a row.
 TEST(ExpectedFailureTest, SlowCommitsDelayAConfigChangeBeyondTwoSeconds) {
   World world(1);

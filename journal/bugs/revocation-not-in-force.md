@@ -35,6 +35,9 @@ confirmed, the command waits 2.6 s after the last server has, so no request that
 **The first version left a gap,** which an independent tester (a model) found: such a write was not sent, but its `ACQUIRE` was, so the revoked process owned the volume and the next machine
 got `EPERM`. An acquisition now needs the lease too (`test_revoked_client_takes_ownership.py`).
 
+That test then failed in 14 of 24 repetitions, and the command had returned after 0.1 s. It waited only for gateways with a committed record, which a gateway lacks in its first second.
+It now waits for every gateway that is connected too.
+
 **Wrong guess.** That a server which restarts in a config outage must relay the revocations on its disk. That was built, but its test passed without it: such a server serves nothing until the leader changes the chain.
 
 **Cost.** While a config replica is down or the leader is slow, a busy TLS volume waits for one read every 2 s. With a gateway down the command takes 2.6 s. Gateways confirm each change of the

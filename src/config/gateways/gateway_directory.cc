@@ -290,8 +290,20 @@ bool GatewayDirectory::has_reported_since(NodeId gateway, TimePoint time) const 
 }
 
 std::vector<NodeId> GatewayDirectory::list_outdated_gateways(std::uint64_t revision) const {
-  return list_gateways_behind(
-      [revision](const Gateway& shard) { return shard.reported_credentials_revision < revision; });
+  const auto is_behind = [revision](const Gateway& shard) {
+    return shard.reported_credentials_revision < revision;
+  };
+  std::vector<NodeId> outdated = list_gateways_behind(is_behind);
+  // A new gateway serves clients before its record is committed.
+  for (const auto& [id, shard] : gateways_) {
+    if (const NodeId gateway = strip_shard(id); !state_.get_gateways().contains(gateway) &&
+                                                is_behind(shard) &&
+                                                std::ranges::count(outdated, gateway) == 0) {
+      outdated.push_back(gateway);
+    }
+  }
+  std::ranges::sort(outdated);
+  return outdated;
 }
 
 std::vector<NodeId> GatewayDirectory::list_gateways_behind(

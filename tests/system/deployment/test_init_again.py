@@ -133,6 +133,18 @@ def test_server_added_after_unrecorded_retirement_gets_new_id(deployment, does_i
     assert deployment.list_servers("a") == ["storage-1", "storage-5"]
 
 
+@pytest.mark.open_bug
+def test_replacement_gets_new_id_while_the_config_service_is_down(deployment):
+    deployment.set_host("a", "config = true\nservers = 2")
+    deployment.start_hosts(server_count=4)
+    deployment.retire_server("a", "storage-2")
+    for name in "abc":
+        deployment.cluster.run_command("host", "stop", "--force",
+                                       "--dir", deployment.get_machine_directory(name))
+    deployment.set_host("a", "config = true\nservers = 2")
+    assert deployment.list_servers("a") == ["storage-1", "storage-5"]
+
+
 def test_removed_server_is_retired_instead_of_the_newest_one_of_its_host(deployment):
     cluster = deployment.cluster
     deployment.set_host("a", "config = true\nservers = 1")

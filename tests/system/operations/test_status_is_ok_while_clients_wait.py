@@ -60,8 +60,9 @@ def test_status_reports_waiting_client(cluster, client):
     else:
         is_answered = start_read(cluster, "v@nightly" if client == "snapshot_reader" else "v")
     time.sleep(3)
-    is_reported = wait_until(lambda: cluster.get_status()["summary"]["level"] != "ok",
-                             REPORT_TIMEOUT)
+    is_reported = wait_until(
+        lambda: "guest_stall" in [problem["kind"] for problem in cluster.get_status()["problems"]],
+        REPORT_TIMEOUT)
     report = cluster.run_command("status") + cluster.explain_volume("v")
     require_condition(not is_answered(), "the client does not wait")
     end_partition()

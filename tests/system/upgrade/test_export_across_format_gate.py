@@ -25,7 +25,7 @@ def test_unwritten_volume_is_exported_during_the_last_restart(start_cluster, las
     cluster.stop(*nodes)
     cluster.start(*nodes)
     require_condition(cluster.wait_for_health(), f"not healthy after the upgrade of {nodes}")
-    cluster.run_command("volume", "update", "v", "--bandwidth-limit", "128K", "--burst-seconds", 0)
+    cluster.run_command("volume", "update", "v", "--bandwidth-limit", "8K", "--burst-seconds", 0)
     image = cluster.directory / "v.raw"
 
     with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -42,6 +42,7 @@ def test_unwritten_volume_is_exported_during_the_last_restart(start_cluster, las
             wait_for_status(cluster, lambda status: status["config"]["format"] == expected_format),
             f"the zone has not reached format={expected_format}")
         require_condition(not export.done(), "the export has ended before the restart")
+        cluster.run_command("volume", "update", "v", "--bandwidth-limit", "1G")
         result = export.result()
 
     assert result.returncode == 0, result.stderr

@@ -15,4 +15,5 @@ A metrics port, which also opens early, was rejected: it needs another address, 
 
 **Cost.** While the own member is down, one more refused connection every 250 ms. The divergent member can win the next election again, which costs another attempt.
 
-**Test.** `test_changes_resume_after_a_member_with_a_later_raft_term_returns`, which was expected to fail.
+**Test.** `test_changes_resume_after_a_member_with_a_later_raft_term_returns`, which was expected to fail. Its former limit of 15 s is not guaranteed: an attempt takes up to 9 s, and a second one
+15 s more. Four runs took 12.4 to 12.8 s. It now has one deadline of 60 s, which covers three.

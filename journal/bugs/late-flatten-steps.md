@@ -22,3 +22,9 @@ An expiry in the step was the other option, but the nodes share no clock.
 A step that is already on its way still runs after `recovery pause`: at most 4 MiB for each clone.
 
 **Tests.** `StepsThatAPausedGatewayRunsLateLeaveTheReserve` and `MemberRefusesTheFillsOfAFlatteningButNotThoseOfAGuest`.
+
+## The fix removed the only guard of older servers
+
+An independent tester (a model) ran the same case in the middle of an upgrade. A server of 0.3.0 ignores the request to leave its reserve, and the leader's ledger was gone, so 15 s of pause filled it completely.
+The program before the fix passed. Restoring the ledger would keep a second rule only for upgrades, so a flattening now waits until its clone's servers are upgraded, and `status` says so.
+`test_flattening_fills_reserve_of_old_servers.py` shows it.

@@ -151,6 +151,14 @@ std::string Flattener::send_step(VolumeId id, Progress& progress) {
   if (const Status status = check_member_space(table, id); !status) {
     return status.error().message;
   }
+  // An earlier release would let the step use its reserve.
+  for (const proto::Member& member : catalog_.get_volume(id).volume().members()) {
+    const NodeId server{member.server()};
+    if (!catalog_.is_format_4_enabled() &&
+        to_format(table.get_server(server).heartbeat.max_format()) < Format::k4) {
+      return fmt::format("{} has not been upgraded", server);
+    }
+  }
   std::vector<NodeId> gateways = table.gateways.list_subscribed_shards(id);
   std::ranges::copy(std::views::keys(catalog_.committed.get_gateways()),
                     std::back_inserter(gateways));

@@ -24,3 +24,8 @@ A deadline that is published before the slowness shows is still missed. It is wi
 
 **Tests.** The `Deadline` tests of `src/recovery/simulation/heal_progress_test.cc`, `StatusGivesNoDeadlineThatSlowDisksWouldMiss`, and for what remains
 `HealDeadlineIsPublishedBeforeSlowChainChangesShow`.
+
+## The withdrawal hid every miss
+
+A reviewer (a model) noticed that each deadline is withdrawn just before it passes. "MISSED by", its warning and the dashboard's figure had become unreachable, and a test that forbids them could no longer fail.
+They now follow the withdrawn deadline once it has passed. `WithdrawnDeadlineIsReportedAsMissedOnceItHasPassed` checks the text.

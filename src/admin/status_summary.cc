@@ -99,6 +99,19 @@ std::string describe_space(const ClusterStatus::Space& space) {
   return text;
 }
 
+// Returns the published deadline, or the withdrawn one once it has passed.
+std::optional<double> find_reported_deadline(const ClusterStatus& status) {
+  const ClusterStatus::Recovery& recovery = status.recovery();
+  if (recovery.has_heal_deadline()) {
+    return recovery.heal_deadline();
+  }
+  if (recovery.has_withdrawn_heal_deadline() &&
+      recovery.withdrawn_heal_deadline() < status.time()) {
+    return recovery.withdrawn_heal_deadline();
+  }
+  return std::nullopt;
+}
+
 std::string describe_deadline(const ClusterStatus& status) {
   const ClusterStatus::Recovery& recovery = status.recovery();
   const std::uint64_t excluded_count = recovery.volumes_without_source() +
@@ -106,20 +119,21 @@ std::string describe_deadline(const ClusterStatus& status) {
                                        recovery.volumes_blocked_on_space();
   const std::string excluded =
       format_count(excluded_count, "volume") + " that cannot be copied now";
-  if (recovery.has_withdrawn_heal_deadline()) {
+  const std::optional<double> deadline = find_reported_deadline(status);
+  if (!deadline && recovery.has_withdrawn_heal_deadline()) {
     return "no deadline, because recovery is slower than its budgets allow";
   }
-  if (!recovery.has_heal_deadline()) {
+  if (!deadline) {
     return excluded_count == 0 ? "" : "no deadline for " + excluded;
   }
-  const double seconds = recovery.heal_deadline() - status.time();
-  return fmt::format("{} ({} {}){}",
-                     absl::FormatTime("%Y-%m-%d %H:%M:%S UTC",
-                                      absl::FromUnixSeconds(std::llround(recovery.heal_deadline())),
-                                      absl::UTCTimeZone()),
-                     seconds >= 0 ? "in" : "MISSED by",
-                     format_duration(std::chrono::seconds(std::llround(std::abs(seconds)))),
-                     excluded_count == 0 ? "" : ", except for " + excluded);
+  const double seconds = *deadline - status.time();
+  return fmt::format(
+      "{} ({} {}){}",
+      absl::FormatTime("%Y-%m-%d %H:%M:%S UTC", absl::FromUnixSeconds(std::llround(*deadline)),
+                       absl::UTCTimeZone()),
+      seconds >= 0 ? "in" : "MISSED by",
+      format_duration(std::chrono::seconds(std::llround(std::abs(seconds)))),
+      excluded_count == 0 ? "" : ", except for " + excluded);
 }
 
 // Names the budget that is used most, and the setting that raises it.
@@ -197,7 +211,7 @@ std::pair<std::string_view, std::string> find_worst_finding(const ClusterStatus&
         problem.severity(),
         (problem.volume().empty() ? "" : problem.volume() + ": ") + problem.reason());
   }
-  if (recovery.has_heal_deadline() && recovery.heal_deadline() < status.time()) {
+  if (find_reported_deadline(status).value_or(status.time()) < status.time()) {
     findings.emplace_back("warning", "recovery has missed its deadline");
   }
   if (recovery.paused()) {

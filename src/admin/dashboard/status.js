@@ -58,10 +58,12 @@ function renderSpace({ reachable_capacity_bytes: capacity, free_bytes: free, res
 }
 
 function renderRecovery({ recovery, volumes, config, time, summary }) {
-  if (recovery.heal_deadline === null) {
+  const withdrawn = recovery.withdrawn_heal_deadline;
+  const deadline = recovery.heal_deadline ?? (withdrawn !== null && withdrawn < time ? withdrawn : null);
+  if (deadline === null) {
     setText("deadline", volumes.healthy === volumes.total ? "Nothing to heal" : "None", "figure");
   } else {
-    const seconds = recovery.heal_deadline - time;
+    const seconds = deadline - time;
     setText("deadline", `${seconds < 0 ? "missed by" : "in"} ${formatDuration(Math.abs(seconds))}`,
             seconds < 0 ? "figure critical" : "figure");
   }

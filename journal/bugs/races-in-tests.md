@@ -21,6 +21,7 @@ The rounds ran on 16 cores beside other work, at load averages of 150 to 1,300. 
 | `test_snapshots_and_clones_survive[site-restart]` | Round 3, at a load of 1,170 | A snapshot command got no answer. The servers took 56 s to register | None |
 | `test_only_a_volume_that_outgrows_every_server_gets_enospc` | Round 3 | Some copies shared a rack for 120 s. Probably [the limit on moves](spread-waited-for-the-move-limit.md) | That bug's fix |
 | `test_guest_migrates_between_and_within_hosts` | Round 3 | **Unknown.** After a migration the guest did not answer a command that uses no disk. Perhaps [QEMU corrupted it](corrupt-migrated-guest.md) | None |
+| `test_salvage_reports_the_loss_and_keeps_what_two_partial_replicas_hold` | A run of the host tests | It killed a member before the survivor had learned of the last commits, so the temporary member received 10 of the 30 writes that the test expects to be lost. With the kill before the disconnect, 12 of 12 salvages kept 8 to 13 of them and counted the rest | It waits until the zone is idle |
 | Two starts of a cluster | A run of CI | **Unknown.** One node of each ended within the same second, without a log line | None |
 
 ## Found before they failed

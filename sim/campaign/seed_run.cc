@@ -482,6 +482,7 @@ class SeedRun {
 
   void complete_operations() {
     Duration deadline = world_.get_time() + (2 * kLivenessTimeout);
+    const Duration max_deadline = deadline + (2 * kLivenessTimeout);
     while (workload_.get_success_count() < kMinOperationCount) {
       const Duration start_time = world_.get_time();
       const std::uint64_t success_count = workload_.get_success_count();
@@ -497,7 +498,7 @@ class SeedRun {
       if (workload_.get_success_count() > success_count &&
           workload_.get_refusal_count() > refusal_count &&
           world_.get_time() - start_time >= kWriteHoldTimeout) {
-        deadline += kWriteHoldTimeout;
+        deadline = std::min(deadline + kWriteHoldTimeout, max_deadline);
       }
     }
     wait_for_guests("liveness after the faults");

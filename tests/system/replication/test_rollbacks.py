@@ -112,6 +112,8 @@ def test_salvage_reports_the_loss_and_keeps_what_two_partial_replicas_hold(clust
     chain = cluster.get_chain("disk")
     cluster.kill(chain[2])
     write_blocks(cluster, bytearray(content), 100, 30)
+    # A temporary member would get the writes whose commit the survivor has not learned of yet.
+    wait_for_stamps(cluster)
     cluster.kill(chain[1])
     write_blocks(cluster, content, 110, 5)
     cluster.kill(chain[0])

@@ -135,6 +135,7 @@ Measurements and reviews of the whole system.
 - [performance-limits](reports/performance-limits.md): What bounds the missed targets
 - [promise-3-on-separate-machines](reports/promise-3-on-separate-machines.md): Promise 3 and a power loss on separate machines
 - [review-of-changed-checks-2](reports/review-of-changed-checks-2.md): Second review of changed checks
+- [review-of-changed-checks-3](reports/review-of-changed-checks-3.md): Third review of changed checks
 - [review-of-changed-checks](reports/review-of-changed-checks.md): Review of changed checks
 - [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release
 - [separate-machines](reports/separate-machines.md): From one machine to the full zone
@@ -170,19 +171,26 @@ The symptom, the cause and the fix, or why there is none yet.
 - [blocked-beside-free-space](bugs/blocked-beside-free-space.md): A volume stayed at two copies in a zone that was 69% full
 - [blocked-drain-restart](bugs/blocked-drain-restart.md): A restart during a blocked drain left two copies
 - [catch-up-floor](bugs/catch-up-floor.md): One restart at 93% full left two copies
+- [catch-ups-behind-moves](bugs/catch-ups-behind-moves.md): Catch-ups of a few blocks waited minutes for moves
 - [certificate-for-unknown-identity](bugs/certificate-for-unknown-identity.md): A certificate for a mistyped identity opened another tenant's volumes
 - [certificate-key-reuse](bugs/certificate-key-reuse.md): Two identities got one private key
+- [chain-read-lost-in-a-reset](bugs/chain-read-lost-in-a-reset.md): A reset between two members stalled a lone read for 0.3 s
 - [chance-delays](bugs/chance-delays.md): Chance delays dropped healthy servers
+- [change-waited-for-a-hung-disk](bugs/change-waited-for-a-hung-disk.md): A volume that was being moved waited for a hung disk
 - [changing-import-source](bugs/changing-import-source.md): An import accepted a source that changed
 - [cinder-cleanup-deleted-next-attempt](bugs/cinder-cleanup-deleted-next-attempt.md): The cleanup of a failed creation deleted an available volume
 - [cinder-connections-shared-an-export](bugs/cinder-connections-shared-an-export.md): Connections of one host inherited or ended each other's export
+- [cinder-crash-left-an-export](bugs/cinder-crash-left-an-export.md): The export of a crashed Cinder service blocked its volume
 - [cinder-disagreed-after-stall](bugs/cinder-disagreed-after-stall.md): Cinder recorded a failure for a change that took effect
 - [cinder-sparse-copy](bugs/cinder-sparse-copy.md): The driver allowed a sparse copy through encryption
+- [cinder-update-leaked-an-export](bugs/cinder-update-leaked-an-export.md): An attachment that was updated to another host leaked its export
+- [cinder-upload-ended-an-attachment](bugs/cinder-upload-ended-an-attachment.md): An upload beside a stale reservation ended the instance's export
 - [client-between-check-and-deletion](bugs/client-between-check-and-deletion.md): A client that started during an unforced deletion lost its volume
 - [clients-of-one-proxy](bugs/clients-of-one-proxy.md): Open: the clients of one local proxy write together
 - [clone-depth-counts-flattened-ancestors](bugs/clone-depth-counts-flattened-ancestors.md): A clone with 2 ancestors was refused as having 10
 - [clone-described-without-its-parent](bugs/clone-described-without-its-parent.md): A clone was described without looking at its parent
 - [close-after-disconnect](bugs/close-after-disconnect.md): Requests before `NBD_CMD_DISC` were dropped
+- [closure-stalled-clones](bugs/closure-stalled-clones.md): A config outage during the deletion of a parent stalled its clones
 - [cold-zone](bugs/cold-zone.md): The first seconds of a drill on one machine were slow
 - [command-outcome](bugs/command-outcome.md): A command's answer and its effect differed
 - [commits-during-a-checkpoint](bugs/commits-during-a-checkpoint.md): The log in etcd exceeded its bound after a slow checkpoint
@@ -215,12 +223,17 @@ The symptom, the cause and the fix, or why there is none yet.
 - [deleted-name-records](bugs/deleted-name-records.md): Records of deleted names grow without a bound (open)
 - [deleted-snapshot-stays-readable](bugs/deleted-snapshot-stays-readable.md): A reader kept reading a deleted snapshot that had a clone
 - [deleted-volume-hid-its-name](bugs/deleted-volume-hid-its-name.md): A cached, deleted volume hid the next one of its name
+- [deleted-volume-on-a-removed-server](bugs/deleted-volume-on-a-removed-server.md): A removed server brought back a deleted volume
 - [deletion-beyond-a-partition](bugs/deletion-beyond-a-partition.md): `volume delete` removed the disk of a VM beyond a partition
+- [deletion-misses-reader-of-old-servers](bugs/deletion-misses-reader-of-old-servers.md): During an upgrade, an unforced deletion missed a reader on a silent gateway
+- [deletion-refused-after-a-chain-change](bugs/deletion-refused-after-a-chain-change.md): An unforced deletion was refused although the volume had no client
 - [departed-clients](bugs/departed-clients.md): The records of departed remote clients slowed a gateway thread
 - [differently-joined-damage](bugs/differently-joined-damage.md): A volume with over 32 lost ranges never got its third copy
 - [dirty-bitmap-on-the-wrong-thread](bugs/dirty-bitmap-on-the-wrong-thread.md): A dirty bitmap needed the config service
 - [discard-before-the-log-is-confirmed](bugs/discard-before-the-log-is-confirmed.md): A discard after a restart tore an acknowledged group
+- [discard-that-freed-no-space](bugs/discard-that-freed-no-space.md): A volume stayed at one copy although another was to give up its third
 - [disconnecting-reader](bugs/disconnecting-reader.md): A stopped reader blocked every later client of its volume
+- [divergent-etcd-leader](bugs/divergent-etcd-leader.md): No change succeeded after a divergent etcd member had won an election
 - [divergent-etcd-member](bugs/divergent-etcd-member.md): One etcd member stayed divergent, and its replica led on it
 - [divergent-source-during-a-scan](bugs/divergent-source-during-a-scan.md): A repair took a discarded write from a replica that was being emptied
 - [dns-outage](bugs/dns-outage.md): A DNS outage blocked a node's event loop
@@ -228,6 +241,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [drained-servers-blocked-restart](bugs/drained-servers-blocked-restart.md): Drained servers that were off kept a restarted zone closed
 - [duplicate-gateway](bugs/duplicate-gateway.md): Two gateways with one id displaced each other
 - [elections-postponed-recovery](bugs/elections-postponed-recovery.md): Elections postponed replacements and the scrub
+- [elections-without-a-fault](bugs/elections-without-a-fault.md): Starved config hosts caused elections
 - [emptied-replica-in-one-seed](bugs/emptied-replica-in-one-seed.md): A replica was emptied without an order, in one seed
 - [empty-metadata-records](bugs/empty-metadata-records.md): etcd lost two kinds of record that were empty
 - [empty-name-prefix](bugs/empty-name-prefix.md): `volume delete "" --count 2` deleted the volumes 0 and 1
@@ -241,7 +255,9 @@ The symptom, the cause and the fix, or why there is none yet.
 - [evicted-attachment](bugs/evicted-attachment.md): `volume delete` missed a client whose session was evicted
 - [excluded-last-server](bugs/excluded-last-server.md): Writes waited 30 s beside a server with free space
 - [exclusion-sealed-healthy-chain](bugs/exclusion-sealed-healthy-chain.md): An outdated exclusion notice stopped a healthy chain
+- [exhausted-store-newest-first](bugs/exhausted-store-newest-first.md): A store that 0.3.0 had filled stayed full if its snapshots were deleted newest first
 - [exited-client-outdated-successor](bugs/exited-client-outdated-successor.md): The requests of an exited client outdated its successor
+- [export-age-uses-wall-clock](bugs/export-age-uses-wall-clock.md): An export's age depended on the gateway's wall clock
 - [export-from-other-cluster](bugs/export-from-other-cluster.md): An export returned another cluster's volume
 - [export-of-resized-volume](bugs/export-of-resized-volume.md): An export held half of a resized volume
 - [export-to-a-dash](bugs/export-to-a-dash.md): `snapshot export v@s - | gzip` saved one line of text
@@ -267,6 +283,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [former-config-host-with-blank-disk](bugs/former-config-host-with-blank-disk.md): The former host of a config replica evicted its successor
 - [former-copy-deleted-unverified](bugs/former-copy-deleted-unverified.md): A former copy was deleted beside members that nobody had read
 - [former-name-opened-renamed-volume](bugs/former-name-opened-renamed-volume.md): A former name opened the renamed volume
+- [frequent-pauses](bugs/frequent-pauses.md): A server that paused every two seconds stayed in its chains
 - [fsck-omitted-findings](bugs/fsck-omitted-findings.md): `fsck` passed a destroyed block 0, and lost its report to one bad store
 - [full-member-with-a-late-status](bugs/full-member-with-a-late-status.md): The last step of a move recorded a full member as partial
 - [full-store-outside-its-chain](bugs/full-store-outside-its-chain.md): A store that 0.3.0 has filled stays full if it has left its chain (open)
@@ -281,6 +298,8 @@ The symptom, the cause and the fix, or why there is none yet.
 - [half-open-connection](bugs/half-open-connection.md): A reset of one end of a TLS connection changed who may write
 - [handover-lapsed](bugs/handover-lapsed.md): A handover did not let the next write through
 - [head-restart-in-partition](bugs/head-restart-in-partition.md): The newest client was fenced after its head had restarted
+- [heal-deadline-omits-trims](bugs/heal-deadline-omits-trims.md): The heal deadline counts no trims above a snapshot (open)
+- [heal-deadline-that-cannot-be-met](bugs/heal-deadline-that-cannot-be-met.md): The status kept a heal deadline that it could not meet
 - [healthy-end-of-failed-link](bugs/healthy-end-of-failed-link.md): The healthy end of a failed link was evicted
 - [held-down-last-resort](bugs/held-down-last-resort.md): A write waited beside a server that was held down
 - [held-down-partial-replica](bugs/held-down-partial-replica.md): A held-down server's partial replica was deleted before its replacement
@@ -296,6 +315,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [idle-connection-probes](bugs/idle-connection-probes.md): A gateway probed all idle connections at once
 - [idle-export-kept-old-size](bugs/idle-export-kept-old-size.md): An idle NVMe host on a cut-off gateway never learned of a resize
 - [idle-gateway-is-critical](bugs/idle-gateway-is-critical.md): A stopped gateway without clients made the status critical
+- [image-path-was-not-utf8](bugs/image-path-was-not-utf8.md): A VMDK or VHD below a path that is not UTF-8 could not be read
 - [import-cleanup](bugs/import-cleanup.md): A failed or terminated import left its volume
 - [import-under-reserved-name](bugs/import-under-reserved-name.md): An import discarded its whole copy and named a false cause
 - [import-with-qemu-warning](bugs/import-with-qemu-warning.md): A warning of qemu-img failed the import of an intact image
@@ -317,9 +337,11 @@ The symptom, the cause and the fix, or why there is none yet.
 - [late-and-false-verdicts](bugs/late-and-false-verdicts.md): Open: late verdicts on a hang, and verdicts on healthy servers
 - [late-deadline-warning](bugs/late-deadline-warning.md): The status reported a missed heal deadline only afterwards
 - [late-etcd-founders-wait-for-each-other](bugs/late-etcd-founders-wait-for-each-other.md): Two late founders of five etcd members waited for each other
+- [late-flatten-steps](bugs/late-flatten-steps.md): Late flattening steps filled three servers to 100%
 - [late-handover](bugs/late-handover.md): A failed handover took effect after an attachment
 - [late-link-report](bugs/late-link-report.md): A late report confirmed the failure of a congested link
 - [late-session](bugs/late-session.md): A killed client overwrote the virtual machine that replaced it
+- [late-verdict-in-a-starved-zone](bugs/late-verdict-in-a-starved-zone.md): A mass cut in a starved zone was found late, and in several verdicts
 - [leader-host-restart](bugs/leader-host-restart.md): Restarting the leader's host stalled the guests of its servers
 - [leader-with-faulty-links](bugs/leader-with-faulty-links.md): A leader with faulty links stalled failovers
 - [live-owner-expired](bugs/live-owner-expired.md): A running machine lost its volume to a second start
@@ -335,14 +357,17 @@ The symptom, the cause and the fix, or why there is none yet.
 - [memory-of-a-stalled-server](bugs/memory-of-a-stalled-server.md): A server's memory grew for as long as a stall lasted
 - [memory-of-waiting-volumes](bugs/memory-of-waiting-volumes.md): Stalled and rate-limited volumes held the memory of the others
 - [merge-member-limit](bugs/merge-member-limit.md): A merge of 8 members admitted no further holder
+- [merged-discards-outlasted-the-timeout](bugs/merged-discards-outlasted-the-timeout.md): Merged discards outlasted Linux's NVMe timeout on a limited volume
 - [merged-rollbacks](bugs/merged-rollbacks.md): A ninth rollback that made a valid replica divergent
 - [message-sizes](bugs/message-sizes.md): Messages that outgrew their limit
 - [metadata-overflow](bugs/metadata-overflow.md): Writes and trims exhausted a store's metadata areas
 - [migrated-outdated-machine](bugs/migrated-outdated-machine.md): Migrating an outdated machine let it write again
 - [misleading-status](bugs/misleading-status.md): Status that misled an operator
+- [missed-blocks-after-an-election](bugs/missed-blocks-after-an-election.md): The drill failed `copied_bytes` because the config leader had changed
 - [missed-revocations](bugs/missed-revocations.md): A revoked credential outlasted 1,024 later revocations
 - [missed-servers-in-memory](bugs/missed-servers-in-memory.md): What a forced rebuild had missed was known only in parts
 - [missed-volume-reported-as-absent](bugs/missed-volume-reported-as-absent.md): A volume on missed servers "did not exist"
+- [missing-export-had-unknown-outcome](bugs/missing-export-had-unknown-outcome.md): Deleting a missing export reported an unknown outcome
 - [missing-server-counted-as-blank](bugs/missing-server-counted-as-blank.md): After a rebuild, a server that was down counted as blank
 - [name-reuse-after-rebuild](bugs/name-reuse-after-rebuild.md): A client of a deleted volume reached the next one after a rebuild
 - [names-undone-by-rebuilds](bugs/names-undone-by-rebuilds.md): Rebuilds undid a renaming or a deletion for good
@@ -351,9 +376,13 @@ The symptom, the cause and the fix, or why there is none yet.
 - [new-copy-backoff](bugs/new-copy-backoff.md): A copy waited up to 256 s after a partition had healed
 - [no-alert-after-rebuild](bugs/no-alert-after-rebuild.md): Two critical states after a rebuild raised no alert
 - [not-found-after-timeout](bugs/not-found-after-timeout.md): The revocation of a mistyped identity exited 0
+- [nvme-host-limits](bugs/nvme-host-limits.md): Three open faults of an NVMe host
 - [nvme-waits-exceeded-timeout](bugs/nvme-waits-exceeded-timeout.md): Waits of NVMe commands outlasted Linux's timeout
 - [offsets-of-lost-writes](bugs/offsets-of-lost-writes.md): A block whose last write is lost reads as older data
 - [old-disks](bugs/old-disks.md): Old disks that discarded acknowledged writes
+- [old-snapshot-lookup-blocked-revocation](bugs/old-snapshot-lookup-blocked-revocation.md): A snapshot lookup of long ago made a revocation need `--force`
+- [one-client-for-each-host](bugs/one-client-for-each-host.md): A process was one client only for its first accesses
+- [only-copy-on-a-slow-server](bugs/only-copy-on-a-slow-server.md): A volume whose only copy was on a slow server never got a second
 - [open-limits-of-recovery](bugs/open-limits-of-recovery.md): Open: where recovery still misses a promise
 - [orphaned-reads-of-a-parent](bugs/orphaned-reads-of-a-parent.md): Reads of snapshots and parents outlived their clients
 - [outdated-delete-order](bugs/outdated-delete-order.md): A pending delete order destroyed the only intact copy of a block
@@ -377,6 +406,8 @@ The symptom, the cause and the fix, or why there is none yet.
 - [reader-behind-a-down-gateway](bugs/reader-behind-a-down-gateway.md): `volume delete` missed a reader whose gateway was down
 - [reader-survived-rollback](bugs/reader-survived-rollback.md): A client that had read a discarded write went on
 - [reads-at-the-reserve](bugs/reads-at-the-reserve.md): Open: with one copy and every other server at the reserve, reads wait
+- [rebalancing-after-a-long-outage](bugs/rebalancing-after-a-long-outage.md): Open: rebalancing after a long outage keeps the latency high
+- [rebased-increment-was-refused](bugs/rebased-increment-was-refused.md): Import refused an increment that a rebase had made a full image
 - [rebuild-adopted-former-member](bugs/rebuild-adopted-former-member.md): A rebuild without --force continued from a former member
 - [rebuild-deleted-a-volume-in-use](bugs/rebuild-deleted-a-volume-in-use.md): A later rebuild deleted a volume that had served since
 - [rebuild-deleted-moved-volume](bugs/rebuild-deleted-moved-volume.md): A second rebuild deleted a volume that had moved
@@ -406,6 +437,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [repetition-without-key](bugs/repetition-without-key.md): An API client's repetition deleted another tenant's volume
 - [replaced-gateway](bugs/replaced-gateway.md): A gateway with a new id at the same address unfenced a client
 - [replica-leak-after-rebuild](bugs/replica-leak-after-rebuild.md): A deleted volume's replica leaked after a rebuild
+- [replugged-disk](bugs/replugged-disk.md): Open: a disk that is plugged in again is outdated
 - [resent-write](bugs/resent-write.md): The original of a resent write overwrote a later write
 - [restart-before-a-page-repair](bugs/restart-before-a-page-repair.md): A restart between finding and repairing a damaged map page lost its space
 - [restart-during-a-merge](bugs/restart-during-a-merge.md): A restart during a merge of 128 layers took 683 MiB
@@ -430,6 +462,8 @@ The symptom, the cause and the fix, or why there is none yet.
 - [revocation-missed-snapshot-reader](bugs/revocation-missed-snapshot-reader.md): An unforced revocation stopped a snapshot's reader on a silent gateway
 - [revocation-not-in-force](bugs/revocation-not-in-force.md): `credential revoke` reported success while the credential still worked
 - [revocation-on-stale-reports](bugs/revocation-on-stale-reports.md): A revocation trusted a silent gateway, and overlooked a deleted volume
+- [rollbacks-merged-by-0.3.0](bugs/rollbacks-merged-by-0.3.0.md): A rollback that 0.3.0 had merged proved a loss that never happened
+- [running-server-in-maintenance](bugs/running-server-in-maintenance.md): A write waited without limit beside a running server in maintenance
 - [salvage-after-forced-rebuild](bugs/salvage-after-forced-rebuild.md): A salvage discarded the copies on servers that a rebuild had missed
 - [salvage-bound](bugs/salvage-bound.md): A salvage report that understated the loss
 - [saturated-links](bugs/saturated-links.md): Single writes starved on a saturated link
@@ -443,11 +477,14 @@ The symptom, the cause and the fix, or why there is none yet.
 - [scrubs-that-never-finish](bugs/scrubs-that-never-finish.md): A scrub could run for ever while the status was OK
 - [sealed-chain-in-config-outage](bugs/sealed-chain-in-config-outage.md): A config outage stalled chains whose members were all healthy
 - [sealed-chain-kept-refusing-member](bugs/sealed-chain-kept-refusing-member.md): An idle volume stayed sealed beside three full copies
+- [second-blank-disk](bugs/second-blank-disk.md): A second blank disk made a missed server's original stale
 - [second-connection](bugs/second-connection.md): A second connection ended the session of a fenced QEMU
 - [second-gateway-of-a-host](bugs/second-gateway-of-a-host.md): An outdated process wrote through another gateway of its host
 - [second-member-without-space](bugs/second-member-without-space.md): A volume kept one copy although another could have given one up
 - [session-backlog](bugs/session-backlog.md): Closed connections piled up as sessions
 - [shared-session](bugs/shared-session.md): A QEMU with a cookie base shared a session, and overwrote a newer writer
+- [short-pauses-taken-for-one](bugs/short-pauses-taken-for-one.md): A server with many short pauses returned untested
+- [shrinking-trim-refused](bugs/shrinking-trim-refused.md): A volume at its share of the map could not trim itself smaller
 - [shrinking-volume](bugs/shrinking-volume.md): A restarted gateway shrank a running machine's volume
 - [silence-on-a-saturated-link](bugs/silence-on-a-saturated-link.md): A peer on a saturated link was taken for silent
 - [simulated-clones-shared-process-names](bugs/simulated-clones-shared-process-names.md): The simulator gave two processes one name, and reported an outdated write
@@ -466,21 +503,27 @@ The symptom, the cause and the fix, or why there is none yet.
 - [snapshots-of-trimmed-blocks](bugs/snapshots-of-trimmed-blocks.md): `status` missed snapshots of trimmed blocks, and blamed snapshots for new blocks
 - [spec-missed-by-rebuild](bugs/spec-missed-by-rebuild.md): A forced rebuild shrank a volume for good
 - [spread-tombstone](bugs/spread-tombstone.md): A merged tombstone that spread over written blocks
+- [spread-waited-for-the-move-limit](bugs/spread-waited-for-the-move-limit.md): Two copies stayed in one rack for ten minutes after a volume had grown
 - [stale-read-of-snapshots-crashes-the-leader](bugs/stale-read-of-snapshots-crashes-the-leader.md): One stale read crashed the config leader
 - [stalled-volumes-on-full-servers](bugs/stalled-volumes-on-full-servers.md): Stalled volumes blocked the overwrites of healthy chains
+- [stalls-without-a-safe-fix](bugs/stalls-without-a-safe-fix.md): Two stalls that the servers cannot end by themselves
 - [standby-change-with-partial-members](bugs/standby-change-with-partial-members.md): A config outage stalled a change with two partial members
 - [start-id](bugs/start-id.md): An older remote TLS client without a cookie base overwrote the current writer
 - [start-returns-before-admin-api](bugs/start-returns-before-admin-api.md): `dev start` returned before the admin API listened
+- [start-without-a-free-inode](bugs/start-without-a-free-inode.md): A gateway did not start while /dev/shm had no free inode
 - [starved-host-verdicts](bugs/starved-host-verdicts.md): Live hosts that lacked processor time were declared unreachable
 - [starved-host-without-a-peak](bugs/starved-host-without-a-peak.md): A starved host was taken for a slow server
 - [starved-test-commands](bugs/starved-test-commands.md): Commands of parallel tests got a follower's answer
 - [status-after-election](bugs/status-after-election.md): A new leader said `ok` while guests waited
 - [status-before-each-shard](bugs/status-before-each-shard.md): `status` was OK after the first report of a gateway's threads
+- [status-ok-while-clients-wait-or-fail](bugs/status-ok-while-clients-wait-or-fail.md): `status` was OK while clients waited or got `EIO`
 - [sub-block-trims-destroy-stores](bugs/sub-block-trims-destroy-stores.md): One guest's trims of 512 bytes failed three stores for good
 - [sub-block-write-at-partial-head](bugs/sub-block-write-at-partial-head.md): A sub-block write reverted the rest of its block
 - [superblock-backup](bugs/superblock-backup.md): One destroyed sector cost a whole store
 - [suspended-credential](bugs/suspended-credential.md): A suspended credential detached a running machine's volume
 - [suspended-host](bugs/suspended-host.md): A suspended host answered a read from an expired lease
+- [target-after-a-host-crash](bugs/target-after-a-host-crash.md): A migration's target was refused after the crash of an earlier owner's host
+- [temporary-member-failed-after-its-seal](bugs/temporary-member-failed-after-its-seal.md): A temporary member that failed after its seal stalled a chain whose members had returned
 - [temporary-members-alternate](bugs/temporary-members-alternate.md): A volume in a full zone alternated among temporary members
 - [tenant-exceeds-its-share](bugs/tenant-exceeds-its-share.md): A tenant could exceed its quota, and take every replica slot without any
 - [tenant-probe-in-outage](bugs/tenant-probe-in-outage.md): A config outage revealed other tenants' volume names
@@ -491,6 +534,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [trimmed-blocks-of-a-rejoined-replica](bugs/trimmed-blocks-of-a-rejoined-replica.md): A rejoined replica filled its server with trimmed blocks
 - [trims-use-up-the-map-of-others](bugs/trims-use-up-the-map-of-others.md): One volume's trims stopped other tenants' trims and every catch-up
 - [truncated-compressed-image](bugs/truncated-compressed-image.md): A truncated compressed image was imported with wrong data
+- [two-documented-waits-in-the-simulator](bugs/two-documented-waits-in-the-simulator.md): The simulator failed seeds for documented waits and refusals
 - [two-old-disks](bugs/two-old-disks.md): Two old disks beside a blank one were accepted
 - [two-stalls-confirmed-a-failed-link](bugs/two-stalls-confirmed-a-failed-link.md): Two brief stalls confirmed the failure of a link
 - [unaligned-clone-write-charged-five-times](bugs/unaligned-clone-write-charged-five-times.md): An unaligned write to a clone cost up to five of its IOPS
@@ -500,6 +544,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [ungranted-repair](bugs/ungranted-repair.md): The repair of a block that a guest waits for bypassed the budget
 - [unidentified-client](bugs/unidentified-client.md): A lack of file descriptors lifted a fence
 - [unknown-attachment](bugs/unknown-attachment.md): `volume delete` removed a running machine's disk without `--force`
+- [unknown-name-from-a-deposed-leader](bugs/unknown-name-from-a-deposed-leader.md): A deposed leader said that a new volume did not exist
 - [unknown-name-from-a-follower](bugs/unknown-name-from-a-follower.md): A cut-off config follower said that a volume did not exist
 - [unreachable-after-a-hung-disk](bugs/unreachable-after-a-hung-disk.md): A server stayed unreachable after its disk had recovered
 - [unread-first-write](bugs/unread-first-write.md): The unread first write of an exited client outdated a successor on another gateway
@@ -508,6 +553,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [unrecorded-rollback](bugs/unrecorded-rollback.md): Discarded writes that returned after the upgrade from 0.1.0
 - [unrecorded-snapshots-after-upgrade](bugs/unrecorded-snapshots-after-upgrade.md): The loss of a snapshot that 0.3.0 had made went unreported
 - [unrelated-daemon](bugs/unrelated-daemon.md): An unrelated daemon was taken for the fork of a killed client
+- [unreported-limits](bugs/unreported-limits.md): Two limits were reached without a clear answer
 - [unreported-waits](bugs/unreported-waits.md): `status` missed requests that waited
 - [unverified-format-1-replica](bugs/unverified-format-1-replica.md): Discarded writes of 0.1.0 returned through a merge
 - [update-after-forced-rebuild](bugs/update-after-forced-rebuild.md): A returning server undid an update that followed a forced rebuild

@@ -151,7 +151,7 @@ TEST(AutomaticDrainTest, SlowServersThatAreNotDrainedAreReplacedLikeUnreachableO
 }
 
 TEST(AutomaticDrainTest, OnlyServerOfOneOfThreeRacksIsNotDrained) {
-  SlowZone zone({.server_count = 5, .rack_count = 3});
+  SlowZone zone({.server_count = 5, .rack_count = 3, .slot_count = 64});
   zone.run_load(60s, {get_server(2)});
   const admin::ClusterStatus status = zone.get_status();
   EXPECT_EQ(status.servers().draining(), 0);

@@ -43,3 +43,8 @@ The kernel could tell at the disconnect whether the socket still has a peer, if 
 
 **Tests.** `test_outdated_process_switches_gateway.py`, `test_process_stays_outdated_after_failover.py`, `test_second_gateway_of_host.py`, and the mistakes
 `ENDED_CLIENT_IS_FORGOTTEN` and `ONLY_ACCESSES_ARE_SHARED` of `ownership.pml`. The simulator's gateways are on separate hosts.
+
+## A flush counted as a first access
+
+An independent tester (a model) found that the rule for flushes on a second gateway refused rightful writers. Any related client made the flush register a first access, so the process's own later write on the other gateway outdated it.
+The flush now asks first, and registers an access only if the reply shows that the process has seen an older state than the current one. `test_flush_counts_as_first_access.py` failed before. No further tester has seen this fix.

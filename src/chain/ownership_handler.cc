@@ -232,6 +232,7 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
       reply.set_is_outdated(
           request.is_flush() && !has_priority(request) &&
           table_.is_outdated(request.client_number(), request.first_access_index()));
+      reply.set_min_client_number(request.is_flush() ? state.min_client_number : 0);
       if (request.is_flush() && request.client_number() == state.last_writer.number) {
         set_target_count(state.client_count);
       } else {

@@ -16,8 +16,8 @@ bool is_discarded(const CommitPosition& position, const proto::Rollback& rollbac
 // Returns whether the volume has lost a state that `client` may have seen, although its gateway may
 // not have heard of that.
 bool has_lost_state(const proto::ClientRecord& client, const proto::Volume& volume);
-// Returns ClientRecord::first_access_index for the `reply` to an ACCESS of `client`, whose process
-// also holds what `related_clients` have seen.
+// Returns ClientRecord::first_access_index for the `reply` to an ACCESS or flush of `client`, whose
+// process also holds what `related_clients` have seen.
 LogIndex get_first_access_index(const proto::ClientRecord& client,
                                 std::span<const proto::ClientRecord> related_clients,
                                 const proto::OwnershipReply& reply);

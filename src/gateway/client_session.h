@@ -182,6 +182,7 @@ class ClientSession {
   std::vector<Attachment::Completion> waiting_flushes_;
   std::vector<Attachment::Completion> sent_flushes_;
   std::optional<TimePoint> flush_query_time_;  // While control_window has that query.
+  bool does_flush_need_access_ = false;
   TimePoint current_until_ = TimePoint::min();
   Lifetime lifetime_;
 };

@@ -1,7 +1,10 @@
 // The part of ClientSession that fails the flush of an outdated client. See
 // Attachment::needs_flush_confirmation. It suffices that the source of a migration was current at
 // some time after the target had connected, because a later write then outdates the target.
+#include <algorithm>
+
 #include "base/probe.h"
+#include "gateway/client_past.h"
 #include "gateway/client_session.h"
 
 namespace catena {
@@ -30,15 +33,11 @@ bool ClientSession::needs_flush_confirmation() const {
 }
 
 void ClientSession::send_flush_query() {
-  // Only a first access takes over what the process has seen through other gateways.
-  if (!record.has_first_access_index()) {
-    if (const auto related_clients = context_.client_store.find_related_clients(record);
-        !related_clients || !related_clients->empty()) {
-      if (is_saved() && !retry_timer_.is_running()) {
-        send_operation(OwnershipRequest::ACCESS);
-      }
-      return;
+  if (does_flush_need_access_ && !record.has_first_access_index()) {
+    if (is_saved() && !retry_timer_.is_running()) {
+      send_operation(OwnershipRequest::ACCESS);
     }
+    return;
   }
   count_probe("gateway.flush_query");
   OwnershipRequest request;
@@ -55,6 +54,17 @@ void ClientSession::send_flush_query() {
 
 void ClientSession::finish_flushes(const proto::OwnershipReply& reply) {
   const TimePoint start_time = std::exchange(flush_query_time_, std::nullopt).value();
+  // Only a first access takes over the older state that the process has seen on other gateways.
+  if (!record.has_first_access_index() && !reply.is_outdated()) {
+    const auto related_clients = context_.client_store.find_related_clients(record);
+    if (!related_clients ||
+        get_first_access_index(record, *related_clients, reply) < reply.commit_index()) {
+      does_flush_need_access_ = true;
+      std::ranges::move(sent_flushes_, std::back_inserter(waiting_flushes_));
+      sent_flushes_.clear();
+      return;
+    }
+  }
   IoResult result;
   if (reply.is_outdated()) {
     count_probe("gateway.outdated_flush_refused");

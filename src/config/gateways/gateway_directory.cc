@@ -9,6 +9,8 @@
 namespace catena::config {
 namespace {
 
+// A removed gateway that has reported within this time has returned.
+constexpr Duration kRemovedShardTimeout = 3s;
 // These limits and kMaxCredentialBytes keep an update within kMaxMessageSize.
 constexpr int kMaxVolumesPerUpdate = 1024;
 constexpr std::size_t kMaxListingScanCount = 4096;
@@ -296,9 +298,14 @@ std::vector<NodeId> GatewayDirectory::list_outdated_gateways(std::uint64_t revis
   std::vector<NodeId> outdated = list_gateways_behind(is_behind);
   // A new gateway serves clients before its record is committed.
   for (const auto& [id, shard] : gateways_) {
-    if (const NodeId gateway = strip_shard(id); !state_.get_gateways().contains(gateway) &&
-                                                is_behind(shard) &&
-                                                std::ranges::count(outdated, gateway) == 0) {
+    const NodeId gateway = strip_shard(id);
+    // The kernel of a removed gateway that hangs keeps its connections open.
+    const bool is_removed = std::ranges::count(state_.get_cluster().removed_gateways(),
+                                               std::to_underlying(gateway)) != 0 &&
+                            shard.report_time &&
+                            loop_.get_time() - *shard.report_time >= kRemovedShardTimeout;
+    if (!state_.get_gateways().contains(gateway) && !is_removed && is_behind(shard) &&
+        std::ranges::count(outdated, gateway) == 0) {
       outdated.push_back(gateway);
     }
   }

@@ -424,6 +424,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [removal-of-a-partial-holder](bugs/removal-of-a-partial-holder.md): `server remove` gave up the only copy of writes without `--force`
 - [removal-of-the-only-intact-block](bugs/removal-of-the-only-intact-block.md): `server remove` gave up the only intact copy of a block without `--force`
 - [removed-gateway-after-a-rebuild](bugs/removed-gateway-after-a-rebuild.md): A removed gateway was reported again after a rebuild
+- [removed-gateway-held-a-name](bugs/removed-gateway-held-a-name.md): A removed gateway that hung kept a former name reserved
 - [removed-gateway-in-volume-health](bugs/removed-gateway-in-volume-health.md): A removed gateway kept its volumes unhealthy
 - [renamed-child](bugs/renamed-child.md): A forked child that changed its name fenced its parent
 - [repair-coverage-limit](bugs/repair-coverage-limit.md): A repair reply listed only 9 intervals

@@ -52,3 +52,9 @@ None is without an assertion. These have a weakness:
 - `test_config_outage_during_parent_deletion.py` and `test_revoked_client_takes_ownership.py` reach their triggers by fixed delays of 1.5 s and 0.5 s, and pass if they miss them.
 - `test_status_reports_waiting_client` accepts any problem, not only `guest_stall`.
 - `test_parent_deletion_stalls_clones.py` now checks the exit status, but accepts 1, which an unreachable leader also gives.
+
+## Afterwards
+
+A missed deadline is displayed again, the simulator's allowance for holds has a cap, and the test of a divergent etcd leader has one deadline of 60 s.
+Another reader (a model) found the salvage test's new wait as strict, and accepted the simulator test that replaces the expected failure of the faulty last resort, although any other wait of 2.5 s would satisfy it too.
+Nobody has reviewed the 64 slots of `OnlyServerOfOneOfThreeRacksIsNotDrained`, which keep a new and true warning out of its count of problems.

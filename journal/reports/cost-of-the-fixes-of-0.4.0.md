@@ -28,3 +28,20 @@ Both versions miss the drill's `resume` and `untouched_latency`.
 
 The later speed changes were each timed against this code, and lowered the p99 from about 330 ms to about 220 ms. Only the last benchmark, in [performance.md](../../docs/performance.md#a-mass-fault-on-one-machine), started from 0.3.0.
 It had 315, 134 and 193 ms against 127, 159 and 176 ms, and a resume p99 of 0.48 to 0.58 s. So the code between the two had been slower at the onset than the release, and most of the gain only won that back. Comparing with the release first would have shown it.
+
+## The fixes from `0a4040bb` to `c2254bfb`
+
+`bench/mass_fault.py --servers 900 --warm-up 5s --baseline 8s --fault 10s` on an idle machine with 32 cores, three alternating runs each, in their order. The first run of `0a4040bb` waited 131 s for its processors.
+
+| | `0a4040bb` | `c2254bfb` |
+|---|---|---|
+| Write p99 from the fault on, ms | 428, 138, 138 | 136, 147, 151 |
+| Write p99 without a fault, ms | 6.8, 4.5, 4.4 | 4.6, 4.3, 4.5 |
+| Resume p99, s | 0.73, 0.43, 0.43 | 0.41, 0.43, 0.44 |
+| Three copies after, s | 11.6, 10.3, 10.2 | 10.3, 10.4, 10.3 |
+| Config p99, ms | 307, 156, 158 | 152, 114, 177 |
+| The whole run: wall time, s | 112, 88, 88 | 98, 93, 95 |
+| The whole run: CPU time, s | 2,019, 1,587, 1,575 | 1,702, 1,663, 1,691 |
+
+The median p99 through the fault is 6% higher, which three runs cannot tell from noise. Each new run took about 7% more time and CPU than the two undisturbed old ones; that is not traced.
+All six miss `untouched_latency`, and none had a wrong or failed request. The load has no TLS clients and no idle flushes, so it does not measure the credential lease or the flush's query.

@@ -14,8 +14,9 @@ looks older, never younger. Before the first reply every export counts as older 
 
 **Test.** `test_export_age_uses_wall_clock.py`, which failed before.
 
-## The fix refuses a new export in a config outage (open)
+## The fix outdated a new export in a config outage
 
 An independent tester (a model) restarted a gateway during a config outage, and then connected a new export for the first time. The gateway knows no time before the first reply, so it takes the export for older than its file `clients`,
-and refuses its writes for good if that file is younger than the zone's first volume. Refusing the connection as busy would also hold the exports that the file knows, which must work in an outage; the
-decision has to wait only for a client without a record. That has not been built. The fix stays, because the earlier bug lost data. `test_first_connection_without_config_service.py` is the expected failure.
+and refuses its writes for good if that file is younger than the zone's first volume. Refusing every connection as busy would also hold the exports that the file knows, which must work in an outage.
+So the gateway refuses only an export without a record, and only if the file is that young. Such a first connection now needs the config service.
+`test_first_connection_without_config_service.py` has both cases; the first failed before. No further tester has seen this fix.

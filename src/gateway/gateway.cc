@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "base/block.h"
@@ -15,6 +16,7 @@
 #include "gateway/volume_client.h"
 #include "wire/codec.h"
 #include "wire/export_name.h"
+#include "wire/nvme_export.h"
 #include "wire/write_codec.h"
 
 namespace catena {
@@ -326,6 +328,12 @@ std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume,
   VolumeClient* client = find_client(volume);
   if (client == nullptr ||
       (client->is_deleted_for_guests() && !client->get_clients().is_bound(identity))) {
+    return nullptr;
+  }
+  // An export's age decides for good whether its new record has an unknown past.
+  if (is_export_process(identity.process_id()) && std::isinf(find_config_time().value_or(0)) &&
+      may_have_unrecorded_past(identity, context_.client_store) &&
+      !client->get_clients().is_bound(identity)) {
     return nullptr;
   }
   ClientSession& session = client->get_clients().add_connection(identity);

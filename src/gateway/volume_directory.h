@@ -43,8 +43,9 @@ class VolumeDirectory {
   [[nodiscard]] virtual std::optional<double> find_config_time() const { return std::nullopt; }
   // An empty `tenant` lists the volumes of all tenants. Fails with kUnavailable.
   virtual void list_volumes(const std::string& tenant, ListCallback callback) = 0;
-  // Attaches a volume that find_volume has returned. Inside that callback it always succeeds; later
-  // it returns null if the volume has been deleted or has left the cache.
+  // Attaches a volume that find_volume has returned. After that callback it returns null if the
+  // volume has been deleted or has left the cache. It also does for an export without a record
+  // whose age matters, until the config service's time is known.
   virtual std::unique_ptr<Attachment> attach_volume(VolumeId volume,
                                                     const proto::ClientIdentity& client) = 0;
 };

@@ -156,15 +156,20 @@ void Server::create_controller(Handshake& handshake, const ConnectRequest& reque
   if (controllers_.erase(request.subsystem_nqn) != 0) {
     count_probe("nvme.controller_replaced");
   }
-  std::unique_ptr<Attachment> attachment =
-      context_.memory_budget.has_connection_capacity(volume.id(), volume.tenant())
-          ? directory_.attach_volume(volume.id(),
-                                     make_export_identity(volume.id(), nvme_export,
-                                                          get_start_time(nvme_export, directory_)))
-          : nullptr;
-  if (attachment == nullptr) {
+  if (!context_.memory_budget.has_connection_capacity(volume.id(), volume.tenant())) {
     handshake.refuse(StatusCode::kControllerBusy,
                      fmt::format("volume '{}' has too many connections", volume.name()));
+    return;
+  }
+  std::unique_ptr<Attachment> attachment = directory_.attach_volume(
+      volume.id(),
+      make_export_identity(volume.id(), nvme_export, get_start_time(nvme_export, directory_)));
+  if (attachment == nullptr) {
+    handshake.refuse(
+        StatusCode::kControllerBusy,
+        fmt::format(
+            "volume '{}' is deleted, or the export's first connection needs the config service",
+            volume.name()));
     return;
   }
   last_controller_id_ = (last_controller_id_ % kMaxControllerId) + 1;

@@ -32,6 +32,7 @@ def test_clone_reads_after_deletion_of_its_parent(cluster, options):
 
     result = cluster.run_process("volume", "delete", "parent", *options)
 
-    require_condition(result.returncode in (0, 1), result.stderr)
+    has_leader_reply = any(text in result.stderr for text in ("pending: ", "may be attached"))
+    require_condition(result.returncode == 0 or has_leader_reply, result.stderr)
     is_readable = reader.read_data(BLOCKS[2]) == PARENT_BLOCK
     assert is_readable, result.stderr + cluster.explain_volume("clone")

@@ -212,6 +212,7 @@ MISTAKES: dict[str, AnyBounds] = {
     "RECONNECT_BY_NAME": NameReuseBounds(),
     "CLOSURE_OUTLASTS_CHANGE": DeletionBounds(),
     "CLOSURE_TIMES_OUT": DeletionBounds(),
+    "GATEWAY_REPORT_PRECEDES_SEAL": DeletionBounds(),
     "GATEWAY_REPORT_SUFFICES": DeletionBounds(),
     "STANDBY_CHANGE_KEEPS_OLD_SPEC": DeletionBounds(),
     "STANDBY_CHANGE_PRECEDES_COMMIT": DeletionBounds(),

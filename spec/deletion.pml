@@ -7,6 +7,7 @@
  * - A seal and its report are one step. The leader may never hear a member or the gateway.
  * - A chain change is one step, and commits the records that the tail has.
  * - A deposed leader commits nothing.
+ * - A member of version 0.3.0 does not report a further reader on a gateway that it lists.
  * - A closed member's reads of snapshots change no state, and are left out.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
@@ -23,6 +24,7 @@ bool is_admitted;
 bool is_deleted;     /* Or hidden, if it has clones. */
 
 /* On the members. */
+bool may_omit_reader; /* The zone is below format 4, and the members list the gateway. */
 bool is_hidden;
 bool has_standby_change;
 bool is_standby_hidden;
@@ -30,6 +32,7 @@ bool is_standby_hidden;
 /* In the leader's memory. */
 bool is_closed;    /* A member has reported a seal, and no change has followed. */
 bool is_unused;    /* A report has shown no client. */
+bool has_early_gateway_report; /* It has shown no client, and preceded the closure. */
 bool is_decided;   /* The deletion is being committed. */
 byte change_count;
 byte election_count;
@@ -53,16 +56,23 @@ inline seal_member(member) {
 #endif
   has_standby_change = false;
   is_closed = true;
-#ifdef MISTAKE_UNCOMMITTED_RECORD_IS_IGNORED
-  is_unused = !has_committed[member]
+#if defined(MISTAKE_UNCOMMITTED_RECORD_IS_IGNORED)
+  is_unused = !may_omit_reader && !has_committed[member]
+#elif defined(MISTAKE_GATEWAY_REPORT_PRECEDES_SEAL)
+  is_unused = (may_omit_reader -> has_early_gateway_report : !has_record[member])
 #else
-  is_unused = !has_record[member]
+  is_unused = !may_omit_reader && !has_record[member]
 #endif
 }
 
 active proctype run_leader() {
+  if
+  :: may_omit_reader = true
+  :: skip
+  fi;
 end:
   do
+  :: d_step { !is_connected && !is_closed -> has_early_gateway_report = true }
   :: d_step { !is_decided -> seal_member(HEAD) }
   :: d_step { !is_decided -> seal_member(TAIL) }
 #ifdef MISTAKE_GATEWAY_REPORT_SUFFICES

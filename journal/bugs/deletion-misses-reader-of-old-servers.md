@@ -9,6 +9,13 @@
 
 **Fix.** Until the zone has format 4, each listed gateway must report after the command's start.
 
-**Cost.** Until then the check takes up to a second, and needs `--force` while a gateway is down on which the volume was last read. A reader that opens between that report and the seal is still missed.
+**Cost.** Until then the check takes up to a second, and needs `--force` while a gateway is down on which the volume was last read.
+
+**The first fix left a race,** which its author saw and which then showed on real processes: the gateway reported no client, was cut off, and opened a reader before the seals.
+The seal's report of 0.3.0 omits that reader too. Before format 4, each listed gateway must now also report after a member has been sealed. That costs up to another second for each
+1,024 volumes that have had a reader. `spec/deletion.pml` has the first fix as the mistake `GATEWAY_REPORT_PRECEDES_SEAL`.
+
+**Renaming and salvage** share the first check, so they see every reader that opened before the command. One that opens during the command escapes them in format 4 too,
+and [loses no data](client-between-check-and-deletion.md). That is from reading the code.
 
 **Test.** `test_deletion_misses_reader_in_mixed_chain.py`.

@@ -138,6 +138,17 @@ ServerList list_reporting_members(const ChainTable& chains, const VolumeState& v
   return servers;
 }
 
+Status check_client_gateways(const ChainTable& chains, const VolumeState& volume,
+                             TimePoint query_time) {
+  if (const std::vector<NodeId> gateways = list_lost_client_gateways(chains, volume, query_time);
+      !gateways.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {} may be attached: it had a client, and there is no report from {}",
+                      quote_text(volume.record.volume().spec().name()), fmt::join(gateways, ", "));
+  }
+  return {};
+}
+
 Status check_unreported_clients(const ChainTable& chains, const VolumeState& volume,
                                 TimePoint query_time) {
   const auto make_refusal = [&](std::string_view reason) {
@@ -148,11 +159,7 @@ Status check_unreported_clients(const ChainTable& chains, const VolumeState& vol
     return make_refusal(
         "since its last writer, it has had clients on more gateways than its servers record");
   }
-  if (const std::vector<NodeId> gateways = list_lost_client_gateways(chains, volume, query_time);
-      !gateways.empty()) {
-    return make_refusal(
-        fmt::format("it had a client, and there is no report from {}", fmt::join(gateways, ", ")));
-  }
+  CATENA_RETURN_IF_ERROR(check_client_gateways(chains, volume, query_time));
   if (volume.client_report_time > query_time) {
     return {};
   }

@@ -19,6 +19,10 @@ admin::OwnerInfo describe_owner(const ChainTable& chains, const VolumeState& vol
 std::vector<NodeId> list_attached_gateways(const ChainTable& chains, const VolumeState& volume);
 // Returns the members that can tell the clients of `volume`.
 ServerList list_reporting_members(const ChainTable& chains, const VolumeState& volume);
+// Fails unless each gateway that has had a client of `volume` has reported since that client's
+// start. Before format 4 the members omit some starts, so the report must follow `query_time` too.
+Status check_client_gateways(const ChainTable& chains, const VolumeState& volume,
+                             TimePoint query_time);
 // Fails if the volume may have a client that list_attached_gateways omits. Excluding that takes a
 // status of a reporting member from after `query_time`, or without one a report of every gateway.
 // A gateway that has opened a reader must have reported since.

@@ -91,6 +91,7 @@ Status check_closure(const ChainTable& chains, const VolumeState& volume) {
       !is_chain_stopped(chains, volume)) {
     return make_refusal("no server of its chain has confirmed that it admits no new client");
   }
+  CATENA_RETURN_IF_ERROR(check_client_gateways(chains, volume, volume.closure->stop_time));
   if (has_final_report(chains, volume)) {
     return {};
   }

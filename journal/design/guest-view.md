@@ -64,7 +64,7 @@ carries stored credentials. `/` still has the status 401 without a token, with t
 
 ## Not checked
 
-conda-forge offered no etcd newer than 3.4.16 here, so 3.5 was not run. The flag that it lacks is now passed as an
+No build of etcd 3.5 was available, so it was not run. The flag that it lacks is now passed as an
 environment variable, about which etcd only warns if it does not know it. Debian 12's libvirt 9.0 ignores
 `<reconnect>`. The first run of the libvirt test ended with a paused domain, and passed once the firmware no longer
 read the disk during `resize --reconnect`. The reconnect of the `<disk>` element, which needs 9.2, is untested.

@@ -20,7 +20,7 @@ from single runs on a busy machine with tmpfs.
 ## All fixes up to `bbe545e`
 
 `c71fb81` and `bbe545e` alternately, same method, prefilled volumes. The host's processor time for a whole run was 15% higher,
-and the sandbox's processors waited under 1 s in every run.
+and the virtual machine's processors waited under 1 s in every run.
 
 | | 0.2.0 | `bbe545e` |
 |---|---|---|
@@ -36,7 +36,7 @@ Small reads lose about 6%, and 9 to 36 µs. The writes vary too much with the di
 ## A round of lease requests for each read
 
 `7f41ab7` and `13ff251` differ only by [this fix](../bugs/suspended-host.md). Same method, prefilled volumes. During the third run of the
-fix the sandbox's processors waited 66 s for their host, against under 0.5 s in the other five.
+fix the virtual machine's processors waited 66 s for their host, against under 0.5 s in the other five.
 
 | | Before | After |
 |---|---|---|

@@ -8,10 +8,10 @@ scenario and check, and those that are not checked.
 
 | Source | Promise | Planted wrong answer that the check catches |
 |---|---|---|
-| Mission 1, 2 | Acknowledged writes survive, and reads are current | Every disk returns to an old copy |
-| Mission 3 | A fault fails no request, and untouched volumes do not stall | [As before](../../tests/audit/README.md#the-checker-can-fail) |
-| Mission 4 | Budgets, the 5% reserve, and answers within 2 s | As before |
-| Mission 5 | Three copies by the deadline, and no leak | As before |
+| Promises 1, 2 | Acknowledged writes survive, and reads are current | Every disk returns to an old copy |
+| Promise 3 | A fault fails no request, and untouched volumes do not stall | [As before](../../tests/audit/README.md#the-checker-can-fail) |
+| Promise 4 | Budgets, the 5% reserve, and answers within 2 s | As before |
+| Promise 5 | Three copies by the deadline, and no leak | As before |
 | Ownership | One writer, and no write of an outdated client | As before |
 | NVMe/TCP | Current reads, and no late write of an abandoned controller | The old disks |
 | NVMe/TCP | A deleted or outdated export cannot write | `nvme delete` does nothing |
@@ -21,7 +21,7 @@ scenario and check, and those that are not checked.
 | Tokens | A token has exactly its rights, from its creation to its revocation or a rebuild | `token revoke` does nothing; the old disks |
 | Renaming | A name leads to its current volume on every gateway | `volume rename` creates another volume |
 | Commands | One that a leader's crash interrupts succeeds once | None was planted; it caught the renaming below |
-| Upgrade | A zone of both releases keeps the five promises, and the format changes only after the last node | None of its own: it uses the mission's checks |
+| Upgrade | A zone of both releases keeps the five promises, and the format changes only after the last node | None of its own: it uses the checks of the five promises |
 
 ## Decisions
 

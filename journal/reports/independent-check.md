@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the drills were written together with the code, so they can share its wrong
-assumptions. `tests/audit` was written from the mission and the user documentation alone. Its
+assumptions. `tests/audit` was written from the five promises and the user documentation alone. Its
 [README](../../tests/audit/README.md) lists each promise with its check. It replaces a 60-second script
 that had no partition, no old disk and no pipelined request, allowed a burst of 2 s over the budget,
 and could not record a request that was never answered.

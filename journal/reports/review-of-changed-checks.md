@@ -286,7 +286,7 @@ an earlier version of a check that is new since `722d3f77`.
 | `ea468c48` | A mutation gets a template argument, without which it did not compile | As strict. |
 | `673e8877`, `a05fa033`, `29992f6f`, `a6314e5f` | The tests of readers' gateways, of a clone's file system, of the release archive and of idle connections follow their features | As strict or stricter. |
 
-The tester changed six checks of the audit after they had failed. The lead, another model, reviewed the first three and the last.
+The tester changed six checks of the audit after they had failed. Another model reviewed the first three and the last.
 
 | Commit | Change | Verdict |
 |---|---|---|

@@ -38,7 +38,8 @@ code breaks one, the promise stays and the README has a known issue. "Read" mean
 ## Following the manual
 
 The commands of the README and of the pages on deployment, commands, snapshots, backup, tenants and the runbook ran on a local cluster, and on four
-hosts' directories of `catena init` with loopback addresses. systemd, ssh, libvirt, `make run`, the NVMe kernel driver and a move of a config replica did not run.
+hosts' directories of `catena init` with loopback addresses, including a key rotation and a move of a config replica.
+systemd, ssh, cron itself, libvirt, a booted guest, Cinder, the drills, the `make` targets and the NVMe kernel driver did not run.
 Scripts compared the documents with every command's `--help`, the API's paths, the metrics, the problems' kinds and the files and identifiers of the source.
 
 | Page | What was wrong |

@@ -1,6 +1,7 @@
 include(GNUInstallDirs)
 
 install(TARGETS catena)
+install(PROGRAMS unmount-nvme.sh TYPE BIN RENAME catena-unmount-nvme)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system PATTERN sysusers.conf EXCLUDE)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME catena.conf)
 install(FILES completion/catena.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions

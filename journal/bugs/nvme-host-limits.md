@@ -1,4 +1,4 @@
-# Three open faults of an NVMe host
+# Two open faults of an NVMe host
 
 **Found by** an independent tester of the connectors (a model), from the code. None has a fix yet.
 
@@ -12,9 +12,6 @@ These fixes were considered and not built:
 | A socket unit | The port is in the node's file, so `catena init` would have to write units. This is the likely fix. |
 
 The nftables rule in docs/nvme.md was run in a network namespace: the permitted user's listener answered, another's did not, and a closed port still refused.
-
-**Nothing orders a mount before the gateway's stop.** systemd's fstab generator gives a plain entry no order against `catena.target`, and the options in docs/nvme.md add it. No shutdown was run.
-Ordering that target before `remote-fs-pre.target` would cover only `_netdev` mounts, and make a cycle for a node whose data is on one.
 
 **Limits below 5 IOPS or 40 KiB/s outlast Linux's timeout** (`IdentifyTest.FullQueueOfAVolumeWithAVeryLowLimitStillOutlastsTheHostsTimeout`). A smaller MAXCMD was not tried:
 Linux keeps the queue size of its first controller, so it would not help a connected host, and would slow one whose limit is raised later.

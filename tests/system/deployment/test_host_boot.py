@@ -58,6 +58,7 @@ def build_host_image(directory: Path, services: list[str]) -> Path:
     shutil.copytree(directory / "deployment/hosts/host-1", root / "etc/catena")
     copy_files(root, {"usr/bin/catena": CATENA, **{path[1:]: path for path in (
         "/usr/lib/systemd/systemd", "/usr/bin/systemctl", "/usr/bin/systemd-run")}})
+    shutil.copy(REPOSITORY / "packaging/unmount-nvme.sh", root / "usr/bin/catena-unmount-nvme")
     run_program("strip", root / "usr/bin/catena")
     run_program("systemd-sysusers", "--root", root, units / "sysusers.conf")
     run_program("systemd-sysusers", "--root", root, "--inline", "g disk", "u root 0")

@@ -43,6 +43,7 @@ def test_installed_program_stores_and_returns_an_image(work_directory, install):
     run_program("/usr/bin/python3", "-c", "import catena_cinder.backend", cwd=work_directory,
                 env={"PYTHONPATH": prefix / "lib/python3/dist-packages"})
     run_installed("init", prefix / "share/catena/examples/inventory.toml", "--dir", "deployment")
+    assert os.access(prefix / "bin/catena-unmount-nvme", os.X_OK)
     units = list(prefix.glob("lib/systemd/system/catena-*@.service"))
     assert len(units) == 4
     for unit in units:

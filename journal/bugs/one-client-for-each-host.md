@@ -36,10 +36,7 @@ for a reused id, which is harmless: nothing has then been written since the proc
 A process that has had a connection since before another client's write, or before a loss, is now refused on every gateway of the host.
 Two tests had used the second gateway to get a new client after a loss, and now disconnect the first.
 
-**Limits.** A connection is open until its gateway has seen it close or has exited. If that gateway is paused from before the close until the process has
-disconnected elsewhere, the connection counts as lost only afterwards, so the process stays a client until it writes and disconnects again. If another client
-writes first, it gets EPERM, which 0.3.0 did not give it. Ending the client when the gateway resumes would also end one whose socket was closed only after that other write.
-The kernel could tell at the disconnect whether the socket still has a peer, if the entry listed its sockets. That was not built, and the case `paused_gateway` is an expected failure.
+A connection at first counted as open until its gateway had seen it close, which [refused a process that left a paused gateway](process-left-a-paused-gateway.md).
 
 **Tests.** `test_outdated_process_switches_gateway.py`, `test_process_stays_outdated_after_failover.py`, `test_second_gateway_of_host.py`, and the mistakes
 `ENDED_CLIENT_IS_FORGOTTEN` and `ONLY_ACCESSES_ARE_SHARED` of `ownership.pml`. The simulator's gateways are on separate hosts.

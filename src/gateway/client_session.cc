@@ -70,7 +70,7 @@ void ClientSession::publish_record() {
   if (record.state() == ClientRecord::ENDED) {
     context_.client_store.end_client(record, has_written_ && !record.has_lost_connection());
   } else if (record.client_number() != 0) {
-    std::ignore = context_.client_store.publish_client(record, connection_count > 0);
+    std::ignore = context_.client_store.publish_client(record, sockets);
   }
 }
 
@@ -306,7 +306,7 @@ Status ClientSession::finish_registration(const OwnershipReply& reply) {
   next.set_commit_epoch(reply.epoch());
   next.set_commit_index(reply.commit_index());
   if (next.state() != ClientRecord::ENDED) {
-    CATENA_RETURN_IF_ERROR(store.publish_client(next, connection_count > 0));
+    CATENA_RETURN_IF_ERROR(store.publish_client(next, sockets));
   }
   record = std::move(next);
   save_record();

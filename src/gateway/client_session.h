@@ -107,9 +107,10 @@ class ClientSession {
 
   // These belong to the ClientTable.
   std::size_t connection_count = 0;
-  std::size_t reference_count = 0;  // Includes the attachments that have disconnected cleanly.
-  bool is_interrupted = false;      // A connection was lost, so the client is expected to return.
-  bool was_disconnected = false;    // A connection has ended without NBD_CMD_DISC.
+  std::vector<std::string> sockets;  // The ClientIdentity::socket of each connection.
+  std::size_t reference_count = 0;   // Includes the attachments that have disconnected cleanly.
+  bool is_interrupted = false;       // A connection was lost, so the client is expected to return.
+  bool was_disconnected = false;     // A connection has ended without NBD_CMD_DISC.
   std::shared_ptr<Callback> exit_callback;  // While the exit of its process is awaited.
   std::shared_ptr<ClientStore::ForksCallback> forks_callback;  // While its forks are searched.
 

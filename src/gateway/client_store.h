@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -44,10 +45,12 @@ class ClientStore {
   // Returns whether a saved record of any shard may be that of this client. Shards are chosen by
   // name, so the clients of a renamed volume can be on two.
   virtual bool may_have_client(VolumeId volume, std::uint64_t client_number) = 0;
-  // Shows a client that has not ended to the host's other gateways, at once.
-  virtual Status publish_client(const proto::ClientRecord& record, bool is_connected) = 0;
+  // Shows a client that has not ended to the host's other gateways, at once. `sockets` has the
+  // ClientIdentity::socket of each of its connections.
+  virtual Status publish_client(const proto::ClientRecord& record,
+                                std::span<const std::string> sockets) = 0;
   // The client stays visible while its process has one on another gateway. If it `has_written`
-  // since its last lost connection, those that have no connection no longer count.
+  // since its last lost connection, those that have no open connection no longer count.
   virtual void end_client(const proto::ClientRecord& record, bool has_written) = 0;
   // Returns the other visible clients of the record's volume whose past its process may share.
   virtual Result<std::vector<proto::ClientRecord>> find_related_clients(

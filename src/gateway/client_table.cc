@@ -34,6 +34,7 @@ void pass_to_fork(ClientSession& session, const ClientIdentity& fork) {
   count_probe("gateway.client_passed_to_fork");
   ClientIdentity& identity = *session.record.mutable_identity();
   const ClientIdentity previous = std::exchange(identity, fork);
+  identity.clear_socket();
   identity.set_pinned_volume_id(previous.pinned_volume_id());
   identity.set_tenant(previous.tenant());
   identity.set_credential(previous.credential());
@@ -186,6 +187,7 @@ ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
     session = &add_session(identity, session);
   }
   ++session->connection_count;
+  session->sockets.push_back(identity.socket());
   session->publish_record();
   return *session;
 }
@@ -206,6 +208,7 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity,
   ClientRecord record;
   *record.mutable_volume() = describe_opened_volume(identity);
   *record.mutable_identity() = identity;
+  record.mutable_identity()->clear_socket();
   while (record.id() == 0 || std::ranges::any_of(sessions_, [&](const ClientSession& session) {
            return session.record.id() == record.id();
          })) {
@@ -277,10 +280,13 @@ void ClientTable::resume_session(ClientSession& session, const ClientIdentity& i
   }
 }
 
-void ClientTable::remove_connection(ClientSession& session, DisconnectReason reason) {
+void ClientTable::remove_connection(ClientSession& session, const std::string& socket,
+                                    DisconnectReason reason) {
   session.is_interrupted |= reason == DisconnectReason::kInterrupted;
   session.was_disconnected |= reason != DisconnectReason::kRequested;
+  session.sockets.erase(std::ranges::find(session.sockets, socket));
   if (--session.connection_count > 0) {
+    session.publish_record();
     return;
   }
   const ClientRecord& record = session.record;

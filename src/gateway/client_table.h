@@ -48,7 +48,8 @@ class ClientTable {
   // Returns whether it has attached clients, and all are NVMe exports.
   [[nodiscard]] bool has_only_exports() const;
   ClientSession& add_connection(const proto::ClientIdentity& identity);
-  void remove_connection(ClientSession& session, DisconnectReason reason);
+  void remove_connection(ClientSession& session, const std::string& socket,
+                         DisconnectReason reason);
   // Advances every session, and schedules the removal of those that have ended.
   void update_sessions();
 

@@ -14,8 +14,8 @@ bool has_whole_blocks(Interval range) { return (range.begin | range.end) % kBloc
 }  // namespace
 
 CloneAttachment::CloneAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
-                                 ParentReaders& parents)
-    : VolumeAttachment(loop, volume, session),
+                                 std::string socket, ParentReaders& parents)
+    : VolumeAttachment(loop, volume, session, std::move(socket)),
       reader_(parents, volume, {},
               [this](GuestRequest request) {
                 request.requester.reset();  // The attachment abandons it.

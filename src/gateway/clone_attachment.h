@@ -20,7 +20,7 @@ struct CloneWrite {
 // into the clone before a write changes a part of it.
 class CloneAttachment final : public VolumeAttachment {
  public:
-  CloneAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
+  CloneAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session, std::string socket,
                   ParentReaders& parents);
   ~CloneAttachment() override;
 

@@ -338,9 +338,10 @@ std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume,
   }
   ClientSession& session = client->get_clients().add_connection(identity);
   if (client->get_spec().has_parent()) {
-    return std::make_unique<CloneAttachment>(context_.loop, *client, session, *parents_);
+    return std::make_unique<CloneAttachment>(context_.loop, *client, session, identity.socket(),
+                                             *parents_);
   }
-  return std::make_unique<VolumeAttachment>(context_.loop, *client, session);
+  return std::make_unique<VolumeAttachment>(context_.loop, *client, session, identity.socket());
 }
 
 void Gateway::erase_closed_snapshot_readers() {

@@ -34,7 +34,8 @@ class MemoryClientStore final : public ClientStore {
       return record.volume().id() == volume && may_have_number(record, client_number);
     });
   }
-  Status publish_client(const proto::ClientRecord& /*record*/, bool /*is_connected*/) override {
+  Status publish_client(const proto::ClientRecord& /*record*/,
+                        std::span<const std::string> /*sockets*/) override {
     return {};
   }
   void end_client(const proto::ClientRecord& /*record*/, bool /*has_written*/) override {}

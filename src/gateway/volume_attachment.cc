@@ -4,10 +4,12 @@
 
 namespace catena {
 
-VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session)
+VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
+                                   std::string socket)
     : loop_(loop),
       volume_(volume),
       session_(session),
+      socket_(std::move(socket)),
       spec_timer_(loop),
       close_timer_(loop),
       preparation_timer_(loop) {

@@ -13,7 +13,8 @@ class VolumeClient;
 // The Attachment that a VolumeClient serves.
 class VolumeAttachment : public Attachment {
  public:
-  VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session);
+  VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
+                   std::string socket);
   VolumeAttachment(const VolumeAttachment&) = delete;
   VolumeAttachment& operator=(const VolumeAttachment&) = delete;
   ~VolumeAttachment() override;
@@ -45,6 +46,8 @@ class VolumeAttachment : public Attachment {
   // For a valid write. Returns whether it is the first.
   bool count_write() { return !std::exchange(has_written_, true); }
   [[nodiscard]] ClientSession& get_session() const { return session_; }
+  // Returns the ClientIdentity::socket of its connection.
+  [[nodiscard]] const std::string& get_socket() const { return socket_; }
   // Returns false once the client has begun to disconnect.
   [[nodiscard]] bool is_active() const;
 
@@ -61,6 +64,7 @@ class VolumeAttachment : public Attachment {
   EventLoop& loop_;
   VolumeClient& volume_;
   ClientSession& session_;
+  std::string socket_;
   DisconnectReason disconnect_reason_ = DisconnectReason::kInterrupted;
   std::function<bool()> hangup_check_;
   std::size_t request_count_ = 0;

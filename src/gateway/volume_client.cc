@@ -363,7 +363,8 @@ void VolumeClient::add_attachment(VolumeAttachment* attachment) {
 
 void VolumeClient::close_attachment(VolumeAttachment* attachment) {
   if (std::erase(attachments_, attachment) != 0) {
-    clients_.remove_connection(attachment->get_session(), DisconnectReason::kRequested);
+    clients_.remove_connection(attachment->get_session(), attachment->get_socket(),
+                               DisconnectReason::kRequested);
     handle_attachments_changed();
   }
 }
@@ -372,7 +373,7 @@ void VolumeClient::remove_attachment(VolumeAttachment* attachment, DisconnectRea
   --attachment->get_session().reference_count;
   abandon_requests(attachment);
   if (std::erase(attachments_, attachment) != 0) {
-    clients_.remove_connection(attachment->get_session(), reason);
+    clients_.remove_connection(attachment->get_session(), attachment->get_socket(), reason);
   }
   handle_attachments_changed();
 }

@@ -1,6 +1,7 @@
 #include "gateway_process/access_index.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 #include "base/file.h"
 #include "gateway/client_identity.h"
 #include "gateway_process/peer_process.h"
+#include "io/socket_diagnostics.h"
 #include "settings/runtime_directory.h"
 #include "wire/nvme_export.h"
 
@@ -19,7 +21,8 @@ namespace {
 
 using proto::ClientRecord;
 
-// The client has a connection, while the gateway process in Entry::detail runs.
+// The client has a connection, while the gateway process in Entry::detail runs. The names of its
+// sockets follow that process, each after a plus sign, unless they exceed kMaxDetailSize.
 constexpr std::string_view kOpen = "open";
 // It has none, and may return. Entry::detail may have a time by which its process had exited.
 constexpr std::string_view kLost = "lost";
@@ -30,6 +33,8 @@ constexpr std::string_view kSuperseded = "superseded";
 
 // A search starts again if another gateway has renamed a file meanwhile.
 constexpr int kMaxSearchCount = 8;
+// Leaves room for the other fields in NAME_MAX.
+constexpr std::size_t kMaxDetailSize = 232;
 
 // The file GATEWAY/VOLUME/STATE,DETAIL,RECORD.
 struct Entry {
@@ -41,7 +46,14 @@ struct Entry {
 
   [[nodiscard]] bool is_live() const { return state == kOpen || state == kLost; }
   [[nodiscard]] bool is_lost() const {
-    return state == kLost || (state == kOpen && !is_process_running(detail));
+    return state == kLost ||
+           (state == kOpen && !is_process_running(detail.substr(0, detail.find('+'))));
+  }
+  // A gateway that is paused or busy has not seen that yet.
+  [[nodiscard]] bool has_only_closed_sockets() const {
+    const std::vector<std::string> fields = absl::StrSplit(detail, '+');
+    return state == kOpen && fields.size() > 1 &&
+           std::all_of(fields.begin() + 1, fields.end(), is_peer_closed);
   }
   [[nodiscard]] bool is_in(const std::filesystem::path& directory) const {
     return path.parent_path() == directory;
@@ -187,6 +199,13 @@ void erase_ended_entries(const std::vector<Entry>& entries) {
   }
 }
 
+// The sockets are in the file's name, so a rename that rests on an outdated list fails.
+std::string format_open_detail(const std::string& gateway_process,
+                               std::span<const std::string> sockets) {
+  const std::string detail = gateway_process + '+' + absl::StrJoin(sockets, "+");
+  return detail.size() <= kMaxDetailSize ? detail : gateway_process;
+}
+
 // Leaves out what a reconnect may change, because that must succeed without free space.
 std::string encode_record(ClientRecord record) {
   record.clear_volume();
@@ -203,7 +222,8 @@ std::string encode_record(ClientRecord record) {
 AccessIndex::AccessIndex(std::filesystem::path runtime_directory)
     : directory_(std::move(runtime_directory)), gateway_process_(get_own_process()) {}
 
-Status AccessIndex::publish_client(const ClientRecord& record, bool is_connected) const {
+Status AccessIndex::publish_client(const ClientRecord& record,
+                                   std::span<const std::string> sockets) const {
   if (!is_local_process(record.identity())) {
     return {};
   }
@@ -215,13 +235,13 @@ Status AccessIndex::publish_client(const ClientRecord& record, bool is_connected
     // The new entry must not keep those that an interrupted end_client has left.
     CATENA_ASSIGN_OR_RETURN(const auto entries, load_entries(directory_, record));
     erase_ended_entries(entries);
-  } else if (!is_connected && std::ranges::all_of(earlier_entries, [](const Entry& entry) {
-               return entry.state == kSuperseded;
-             })) {
+  } else if (std::ranges::all_of(earlier_entries,
+                                 [](const Entry& entry) { return entry.state == kSuperseded; }) &&
+             std::ranges::all_of(sockets, is_peer_closed)) {
     return {};
   }
-  const std::string_view state = is_connected ? kOpen : kLost;
-  const std::string detail = is_connected ? gateway_process_ : "";
+  const std::string_view state = sockets.empty() ? kLost : kOpen;
+  const std::string detail = sockets.empty() ? "" : format_open_detail(gateway_process_, sockets);
   for (const Entry& entry : earlier_entries) {
     try_rename(entry, state, detail);
   }
@@ -265,8 +285,8 @@ void AccessIndex::end_client(const ClientRecord& record, bool has_written) const
     }
     if (!entry.is_in(directory)) {
       // A presumed fork may be the real one, which has not written.
-      if (has_written && entry.record.identity().presumed_forks().empty() && entry.is_lost() &&
-          try_rename(entry, kSuperseded)) {
+      if (has_written && entry.record.identity().presumed_forks().empty() &&
+          (entry.is_lost() || entry.has_only_closed_sockets()) && try_rename(entry, kSuperseded)) {
         entry.state = kSuperseded;
       }
     } else if (entry.state == kEnded && entry.record_id != record.id()) {

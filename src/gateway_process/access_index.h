@@ -18,7 +18,8 @@ class AccessIndex {
   explicit AccessIndex(std::filesystem::path runtime_directory);
 
   // See ClientStore for these three.
-  Status publish_client(const proto::ClientRecord& record, bool is_connected) const;
+  Status publish_client(const proto::ClientRecord& record,
+                        std::span<const std::string> sockets) const;
   void end_client(const proto::ClientRecord& record, bool has_written) const;
   [[nodiscard]] Result<std::vector<proto::ClientRecord>> find_related_clients(
       const proto::ClientRecord& record) const;

@@ -146,8 +146,9 @@ class ClientFile::Store final : public ClientStore {
         [&](const auto& entry) { return may_have_number(entry.second, client_number); });
   }
 
-  Status publish_client(const proto::ClientRecord& record, bool is_connected) override {
-    return file_.access_index_.publish_client(record, is_connected);
+  Status publish_client(const proto::ClientRecord& record,
+                        std::span<const std::string> sockets) override {
+    return file_.access_index_.publish_client(record, sockets);
   }
 
   void end_client(const proto::ClientRecord& record, bool has_written) override {

@@ -115,10 +115,15 @@ Result<proto::ClientIdentity> identify_process(const ProcessStatus& process) {
   return identity;
 }
 
-Result<proto::ClientIdentity> make_local_identity(pid_t id, uid_t user) {
+Result<proto::ClientIdentity> make_local_identity(const FileDescriptor& socket, pid_t id,
+                                                  uid_t user) {
   CATENA_ASSIGN_OR_RETURN(const auto process, find_process(id));
-  return process ? identify_process(*process)
-                 : make_unidentified_client(fmt::format("a process of user {}", user));
+  if (!process) {
+    return make_unidentified_client(fmt::format("a process of user {}", user));
+  }
+  CATENA_ASSIGN_OR_RETURN(auto identity, identify_process(*process));
+  identity.set_socket(get_socket_name(socket));
+  return identity;
 }
 
 // A directory that vanishes or may not be read counts as ended. Fails only with a resource error.
@@ -215,14 +220,14 @@ Result<proto::ClientIdentity> LocalPeerFinder::identify_peer(const FileDescripto
     if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
       return make_system_error("cannot read the credentials of the peer");
     }
-    return make_local_identity(peer.pid, peer.uid);
+    return make_local_identity(socket, peer.pid, peer.uid);
   }
   CATENA_ASSIGN_OR_RETURN(const auto peer_socket, query_peer_socket(socket));
   if (!peer_socket || peer_socket->inode == 0) {
     return identify_remote_peer(socket);
   }
   CATENA_ASSIGN_OR_RETURN(const pid_t owner, find_socket_owner(peer_socket->inode));
-  return make_local_identity(owner, peer_socket->user);
+  return make_local_identity(socket, owner, peer_socket->user);
 }
 
 Result<pid_t> LocalPeerFinder::find_socket_owner(ino_t inode) {

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <string_view>
 
 #include "base/error.h"
 #include "io/file_descriptor.h"
@@ -23,5 +25,12 @@ bool is_resource_error(int error_number);
 // Returns nullopt if the kernel knows no such socket or has no socket diagnostics. Fails only with
 // a resource error.
 Result<std::optional<PeerSocket>> query_peer_socket(const FileDescriptor& socket);
+
+// Returns a name for is_peer_closed, or an empty one on failure. `socket` is an accepted Unix or
+// loopback TCP connection. The name has no comma, plus sign or slash.
+std::string get_socket_name(const FileDescriptor& socket);
+// Any process may call it while the named socket is open. Returns true only if the kernel shows
+// that the other end has closed the connection. Its time grows with the number of Unix sockets.
+bool is_peer_closed(std::string_view socket_name);
 
 }  // namespace catena

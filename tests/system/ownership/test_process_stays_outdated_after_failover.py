@@ -37,7 +37,6 @@ def let_another_client_write(cluster):
     wait_for_owner(cluster, None)
 
 
-@pytest.mark.open_bug("paused_gateway")
 @pytest.mark.parametrize("event",
                          ["gateway_down", "later_restart", "closed_socket", "paused_gateway"])
 def test_lost_connection_no_longer_counts_on_other_gateways(cluster, event):

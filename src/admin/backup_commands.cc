@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <cstdio>
 #include <filesystem>
 
 #include "admin/command_support.h"
@@ -46,10 +49,15 @@ Status write_backup(const CommandContext& context, const std::filesystem::path& 
 
 Result<std::vector<admin::Request>> load_backup(const ClusterConfig& cluster,
                                                 const std::filesystem::path& path) {
-  CATENA_ASSIGN_OR_RETURN(const std::string text, read_file(path));
+  // A backup has no size limit, unlike the files of `read_file`.
+  std::FILE* const file = std::fopen(path.c_str(), "re");
+  if (file == nullptr) {
+    return make_file_error("open", path);
+  }
+  const absl::Cleanup closer = [file] { static_cast<void>(std::fclose(file)); };
   std::vector<admin::Request> requests;
   try {
-    const Json backup = Json::parse(text);
+    const Json backup = Json::parse(file);
     if (backup.at("format") != kBackupFormat ||
         backup.at("cluster_id") != format_cluster_id(cluster)) {
       return make_error(ErrorCode::kInvalidArgument,

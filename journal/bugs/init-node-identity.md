@@ -27,6 +27,10 @@ server that will be readmitted with its data, so `init` cannot choose. A refusal
 blocked key rotations for good. That was the real obstacle. `init` now asks the cluster in every run and refuses until each removed server is retired or readmitted, and a lowered `N` drops the
 removed server instead of the newest one. Admitting a removed id that starts on a blank disk was rejected: a retired machine that is wiped and boots once more would get replicas.
 
-**Cost.** A repeated `init` takes 3 s longer while the cluster is down, and cannot make that check then.
+**Cost.** A repeated `init` takes 3 s longer while the cluster is down.
+
+**While the cluster was down, that check was skipped,** so the replacement got the removed id. `server remove` now leaves a record beside `nodes.toml`, which `server add` and the next `init` delete.
+Without an answer, `init` retires a server only if that record and `--remove` agree, and refuses if it has just one of them. Refusing every `init` without an answer was rejected: it runs before the first start, and to replace a config host.
+Trusting `--remove NODE_ID` alone was rejected, because a typo would retire a running server for good. A removal through the API or another directory, followed by an `init` that does not name the server, still keeps the id: nothing there knows of it.
 
 **Tests.** `test_init_again.py`, and three cases in `deployment_test.cc`.

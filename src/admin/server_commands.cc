@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "admin/command_support.h"
+#include "admin/removal_records.h"
 #include "base/assign_or_return.h"
 #include "base/units.h"
 
@@ -75,8 +76,12 @@ void add_remove_command(CLI::App& group) {
       "--accept-loss",
       [request = command.request] { request->mutable_remove_server()->set_accept_loss(true); },
       "Also if volumes then continue from disks that may be old copies");
-  command.set_printer([](const auto&, const admin::Response& response) {
-    fmt::print("Removed {}\n", response.server().id());
+  command.set_action([](const CommandContext& context, admin::Request& request) -> Status {
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+    CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(response.server().id()));
+    record_server_removal(context.cluster.directory, server);
+    context.report(response, fmt::format("Removed {}", server));
+    return {};
   });
 }
 

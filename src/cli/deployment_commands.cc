@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "admin/admin_client.h"
+#include "admin/removal_records.h"
 #include "base/assign_or_return.h"
 #include "cli/commands.h"
 #include "command/command.h"
@@ -65,8 +66,8 @@ Status apply_inventory(const std::filesystem::path& inventory_file,
   options.removed_servers = list_removed_servers(directory / kClusterFileName);
   if (!options.removed_servers && exists(directory / kClusterFileName)) {
     fmt::print(stderr,
-               "note: the cluster does not answer, so a removed server that is still in the "
-               "inventory keeps its id\n");
+               "note: the cluster does not answer, so a server counts as removed only if `catena "
+               "server remove` has run with this directory\n");
   }
   CATENA_ASSIGN_OR_RETURN(const std::vector<NodeChange> changes,
                           write_deployment(inventory, directory, options));
@@ -94,6 +95,9 @@ Status readmit_server(const ClusterConfig& cluster, const std::string& id) {
     return make_error(ErrorCode::kNotFound, "server {} does not exist: add it to the inventory",
                       id);
   }
+  // First, because a record that outlives the removal could retire a running server.
+  CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(id));
+  erase_server_removal(cluster.directory, server);
   request.mutable_add_server()->set_server(id);
   CATENA_RETURN_IF_ERROR(client.call(request));
   fmt::print("{}\n", id);

@@ -53,7 +53,8 @@ void retire_removed_servers(const Inventory& inventory, const std::set<NodeId>& 
   }
 }
 
-Status restore_retired_nodes(const Inventory& inventory, const RemovedServers& removed,
+Status restore_retired_nodes(const Inventory& inventory, const RemovedServers& answer,
+                             const std::set<NodeId>& removed,
                              std::vector<NodeAssignment>& assignments) {
   std::vector<NodeAssignment> planned = assignments;
   CATENA_RETURN_IF_ERROR(plan_nodes(inventory, planned));
@@ -67,14 +68,14 @@ Status restore_retired_nodes(const Inventory& inventory, const RemovedServers& r
     if (!is_new || previous == newest_first.end() || !previous->is_retired) {
       continue;
     }
-    if (get_role(node.id) == Role::kStorage && !removed) {
-      return make_error(removed.error().code,
+    if (get_role(node.id) == Role::kStorage && !answer && !removed.contains(previous->id)) {
+      return make_error(answer.error().code,
                         "'{}' of host '{}' was {} before, and the cluster cannot say whether that "
                         "server was removed: {}; if it was not, delete its {} in nodes.toml",
-                        node.slot, node.host_name, previous->id, removed.error().message,
+                        node.slot, node.host_name, previous->id, answer.error().message,
                         previous->port_number == 0 ? "entry" : "`retired = true`");
     }
-    previous->is_retired = removed && removed->contains(previous->id);
+    previous->is_retired = removed.contains(previous->id);
   }
   return {};
 }

@@ -22,7 +22,9 @@ void retire_removed_servers(const Inventory& inventory, const std::set<NodeId>& 
                             std::vector<NodeAssignment>& assignments);
 
 // Gives a retired slot that is in `inventory` again its last id, unless that is a removed server.
-Status restore_retired_nodes(const Inventory& inventory, const RemovedServers& removed,
+// Without the cluster's `answer`, that fails for a server that is not in `removed`.
+Status restore_retired_nodes(const Inventory& inventory, const RemovedServers& answer,
+                             const std::set<NodeId>& removed,
                              std::vector<NodeAssignment>& assignments);
 
 // Marks the servers that version 0.2.0 has retired, which it did only by deleting their files.

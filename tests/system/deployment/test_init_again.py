@@ -133,7 +133,6 @@ def test_server_added_after_unrecorded_retirement_gets_new_id(deployment, does_i
     assert deployment.list_servers("a") == ["storage-1", "storage-5"]
 
 
-@pytest.mark.open_bug
 def test_replacement_gets_new_id_while_the_config_service_is_down(deployment):
     deployment.set_host("a", "config = true\nservers = 2")
     deployment.start_hosts(server_count=4)
@@ -143,6 +142,43 @@ def test_replacement_gets_new_id_while_the_config_service_is_down(deployment):
                                        "--dir", deployment.get_machine_directory(name))
     deployment.set_host("a", "config = true\nservers = 2")
     assert deployment.list_servers("a") == ["storage-1", "storage-5"]
+
+
+def stop_hosts(deployment):
+    for name in "abc":
+        deployment.cluster.run_command("host", "stop", "--force",
+                                       "--dir", deployment.get_machine_directory(name))
+
+
+def run_init(cluster, *options):
+    return cluster.run_process("init", cluster.directory / "inventory.toml",
+                               "--dir", cluster.directory, *options)
+
+
+def test_offline_init_needs_both_the_record_of_a_removal_and_the_option(deployment):
+    cluster = deployment.cluster
+    deployment.set_host("a", "config = true\nservers = 2")
+    deployment.start_hosts(server_count=4)
+    deployment.retire_server("a", "storage-2")
+    stop_hosts(deployment)
+
+    result = run_init(cluster)
+    assert result.returncode == 1 and "`--remove storage-2`" in result.stderr
+    (cluster.directory / "removed/storage-2").unlink()
+    result = run_init(cluster, "--remove", "storage-2")
+    assert result.returncode == 1 and "cannot say whether" in result.stderr
+    assert deployment.list_servers("a") == ["storage-1", "storage-2"]
+
+
+def test_readmitted_server_keeps_its_id_while_the_config_service_is_down(deployment):
+    deployment.set_host("a", "config = true\nservers = 2")
+    deployment.start_hosts(server_count=4)
+    deployment.retire_server("a", "storage-2")
+    deployment.cluster.run_command("server", "add", "storage-2")
+    stop_hosts(deployment)
+
+    deployment.set_host("a", "config = true\nservers = 2")
+    assert deployment.list_servers("a") == ["storage-1", "storage-2"]
 
 
 def test_removed_server_is_retired_instead_of_the_newest_one_of_its_host(deployment):

@@ -10,7 +10,10 @@
 
 **Options.** The file alone cannot tell: `rebase -u -b ''`, which copies nothing, leaves the same header.
 
-**Cost.** One allocation query for each 2 GiB, until the first unchanged block. If the unchanged blocks are allocated but all zero, or 0.3.0 wrote the file,
-import still refuses it. The message now names `qemu-img convert` for that case.
+**Written zeroes** are allocated, but a rebase copies none, so the first fix missed them. The export now reads the unchanged blocks until it finds data, which is usually in the first one.
+
+**Cost.** One allocation query for each 2 GiB until then, and the reads. They stop after 1 GiB of zeroes, or a disk that was filled with zeroes would be read whole each night.
+
+**What remains.** Import refuses such a file beyond that limit, or if 0.3.0 wrote it. For the latter no fix exists: the file equals one from `rebase -u`, whose import would give wrong data. The message names `qemu-img convert`.
 
 **Tests.** `test_rebased_increment_is_refused.py`.

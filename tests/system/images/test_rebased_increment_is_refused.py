@@ -1,7 +1,7 @@
 """`qemu-img rebase -b ''` turns an increment into a full image, which `volume import` accepts."""
 import pytest
 
-from cluster import GIB, run_program
+from cluster import GIB, MIB, run_program
 from harness import BLOCK_SIZE, make_block
 
 
@@ -22,6 +22,31 @@ def test_increment_that_needed_nothing_of_its_base_is_imported(cluster, work_dir
     cluster.run_command("snapshot", "export", "v@a", work_directory / "a.qcow2")
     cluster.run_command("snapshot", "export", "v@b", increment, "--since", "a",
                         "--backing", "a.qcow2")
+    run_program("qemu-img", "rebase", "-b", "", increment)
+
+    cluster.run_command("volume", "import", "restored", increment)
+
+    run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", cluster.get_nbd_uri("restored"),
+                cluster.get_nbd_uri("v@b"))
+
+
+@pytest.mark.parametrize("last_character", ["\0", "x"], ids=["zeroes", "control"])
+def test_increment_whose_base_has_only_written_zeroes_is_imported(cluster, work_directory,
+                                                                  last_character):
+    cluster.create_volume("v", "4G")
+    with cluster.connect("v") as handle:
+        handle.pwrite(bytes(MIB), MIB)
+        handle.pwrite(bytes(MIB - 1) + last_character.encode(), 3 * GIB)
+    write_snapshot(cluster, "a", [])
+    write_snapshot(cluster, "b", [0])
+    increment = work_directory / "b.qcow2"
+    cluster.run_command("snapshot", "export", "v@a", work_directory / "a.qcow2")
+    cluster.run_command("snapshot", "export", "v@b", increment, "--since", "a",
+                        "--backing", "a.qcow2")
+    if last_character != "\0":
+        run_program("qemu-img", "rebase", "-u", "-b", "", increment)
+        assert "holds only the changes" in cluster.run_failing("volume", "import", "r", increment)
+        return
     run_program("qemu-img", "rebase", "-b", "", increment)
 
     cluster.run_command("volume", "import", "restored", increment)

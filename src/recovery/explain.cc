@@ -60,6 +60,48 @@ std::string explain_second_copy(const Zone& zone, const HoldDown& hold_down, con
                    format_duration(std::chrono::ceil<std::chrono::seconds>(copy_time - now)));
 }
 
+// Returns why `server` takes no copy of `volume` even if it has the space, or an empty string.
+std::string explain_unavailable_server(const Server& server, const Volume& volume) {
+  if (!server.view.is_reachable) {
+    return "is unreachable; start it";
+  }
+  if (server.view.is_draining) {
+    return fmt::format("is draining; readmit it with `catena server add {}`", server.view.id);
+  }
+  if (server.view.is_held_down) {
+    return "is held down after repeated failures or slowness; wait for it";
+  }
+  if (server.view.is_in_maintenance && volume.copy_count >= kCopyCount) {
+    return fmt::format("is in maintenance; run `catena server maintenance {} off`", server.view.id);
+  }
+  return {};
+}
+
+std::string explain_blocked_copy(const Zone& zone, const HoldDown& hold_down, const Volume& volume,
+                                 std::uint64_t bytes) {
+  const std::uint64_t slot_count = volume.count_missing_slots(nullptr);
+  const std::string demand = fmt::format(
+      "{} free above the {}% floor{} for a new copy{}", format_size(bytes), kNewCopyFloorPercent,
+      slot_count > 1 ? fmt::format(" and {} replica slots", slot_count) : "",
+      hold_down.is_correlated() ? ", within half of the zone's headroom" : "");
+  const Server* best_server = nullptr;
+  for (const Server& server : zone.get_servers()) {
+    if (!server.view.is_lost && volume.find_replica(server.index) == nullptr &&
+        server.get_headroom(kNewCopyFloorPercent) >= std::max<std::uint64_t>(bytes, kBlockSize) &&
+        server.has_replica_slot() && server.has_slots(slot_count, volume.copy_count < kCopyCount) &&
+        !explain_unavailable_server(server, volume).empty() &&
+        (best_server == nullptr || (server.is_up() && !best_server->is_up()))) {
+      best_server = &server;
+    }
+  }
+  if (best_server == nullptr) {
+    return fmt::format("no other server has {}; run `catena server add` or delete volumes", demand);
+  }
+  return fmt::format("no available server has {}. {} has the space, but {}, or add a server",
+                     demand, best_server->view.id,
+                     explain_unavailable_server(*best_server, volume));
+}
+
 }  // namespace
 
 std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const CopyQueue& copies,
@@ -76,13 +118,7 @@ std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const Co
     return "the volume needs a copy, but recovery is paused; run `catena recovery resume`";
   }
   if (const auto blocked = blocked_volumes.find(id); blocked != blocked_volumes.end()) {
-    const std::uint64_t slot_count = volume->count_missing_slots(nullptr);
-    return fmt::format(
-        "no other server has {} free above the {}% floor{} for a new copy{}; run `catena server "
-        "add` or delete volumes",
-        format_size(blocked->second), kNewCopyFloorPercent,
-        slot_count > 1 ? fmt::format(" and {} replica slots", slot_count) : "",
-        hold_down.is_correlated() ? ", within half of the zone's headroom" : "");
+    return explain_blocked_copy(zone, hold_down, *volume, blocked->second);
   }
   if (!plan.backfills.empty()) {
     const auto* moving = std::ranges::find_if(volume->replicas, &Replica::is_moving_for_space);

@@ -61,7 +61,7 @@ Advice describe_full_server(const Zone& zone, const Server& server) {
   if (server.is_space_expected) {
     return {.reason = state + "; looking for another server for one of its replicas"};
   }
-  return {.reason = state + "; no other server has space for any of its replicas",
+  return {.reason = state + "; no other available server has space for any of its replicas",
           .command = "catena server add"};
 }
 

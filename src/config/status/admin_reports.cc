@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/arithmetic.h"
 #include "base/assign_or_return.h"
@@ -111,6 +112,18 @@ void add_server_totals(const ZoneView& zone, admin::ClusterStatus& status) {
   }
 }
 
+// Of the volumes with a copy.
+std::uint64_t count_blocked_volumes(const ZoneView& zone) {
+  const auto is_counted = [&](VolumeId id) {
+    const VolumeState& volume = zone.get_volume(id);
+    return is_chain_blocked(zone, volume) && count_copies(zone, volume) != 0;
+  };
+  return awaits_server_majority(zone)
+             ? std::ranges::count_if(zone.catalog.get_volume_names() | std::views::values,
+                                     is_counted)
+             : std::ranges::count_if(zone.chains.blockers | std::views::keys, is_counted);
+}
+
 void add_volume_totals(const ZoneView& zone, const RecoveryStatus& recovery,
                        admin::ClusterStatus::Volumes& volumes) {
   const std::uint64_t active_count =
@@ -124,13 +137,10 @@ void add_volume_totals(const ZoneView& zone, const RecoveryStatus& recovery,
   for (std::size_t copy_count = 1; copy_count <= kCopyCount; ++copy_count) {
     volumes.add_by_copy_count(recovery.volume_counts_by_copies[copy_count]);
   }
-  const auto blocked_count = std::ranges::count_if(zone.chains.blockers, [&](const auto& entry) {
-    return count_copies(zone, zone.get_volume(entry.first)) != 0;
-  });
   volumes.set_total(zone.catalog.get_volume_names().size());
   volumes.set_creating(zone.catalog.get_creating_volumes().size());
   volumes.set_healthy(recovery.healthy_volume_count);
-  volumes.set_unavailable(without_copy_count + blocked_count);
+  volumes.set_unavailable(without_copy_count + count_blocked_volumes(zone));
   volumes.set_degraded(active_count -
                        std::min(active_count, volumes.healthy() + volumes.unavailable()));
   volumes.set_temporary_members(recovery.temporary_member_count);

@@ -5,6 +5,7 @@
 
 #include "config/catalog/clone_ancestors.h"
 #include "config/catalog/volume_names.h"
+#include "config/chains/chain_planner.h"
 #include "config/chains/lost_snapshots.h"
 #include "config/status/admin_reports.h"
 #include "config/status/leader_survey.h"
@@ -61,6 +62,16 @@ void change_count(admin::ClusterStatus::Volumes& counts, std::string_view health
 
 }  // namespace
 
+bool is_chain_blocked(const ZoneView& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  const auto is_inactive = [&](const proto::Member& member) {
+    return get_member_state(zone.chains, volume, member) != MemberState::kActive;
+  };
+  return zone.chains.blockers.contains(volume.id) ||
+         (awaits_server_majority(zone) && record.epoch() != 0 &&
+          std::ranges::any_of(record.members(), is_inactive));
+}
+
 std::string_view get_chain_health(const ZoneView& zone, const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
     return "creating";
@@ -74,8 +85,8 @@ std::string_view get_chain_health(const ZoneView& zone, const VolumeState& volum
   if (awaits_member_report(zone, volume)) {
     return kUnknownState;
   }
-  return count_copies(zone, volume) == 0 || zone.chains.blockers.contains(volume.id) ? "unavailable"
-                                                                                     : "degraded";
+  return count_copies(zone, volume) == 0 || is_chain_blocked(zone, volume) ? "unavailable"
+                                                                           : "degraded";
 }
 
 const VolumeState* find_limiting_ancestor(const ZoneView& zone, const VolumeState& volume) {

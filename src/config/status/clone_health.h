@@ -8,6 +8,9 @@
 // A clone is only as healthy as the ancestors from which its live blocks are read.
 namespace catena::config {
 
+// Returns whether the chain serves I/O only after a change that the leader cannot make.
+bool is_chain_blocked(const ZoneView& zone, const VolumeState& volume);
+
 // Returns the health of the volume's own chain.
 std::string_view get_chain_health(const ZoneView& zone, const VolumeState& volume);
 // Returns the least healthy ancestor, or null unless its health is worse than the volume's own.

@@ -46,6 +46,11 @@ bool awaits_member_report(const ZoneView& zone, const VolumeState& volume) {
   });
 }
 
+bool awaits_server_majority(const ZoneView& zone) {
+  return zone.catalog.get_phase() == LeaderPhase::kVerifying &&
+         get_leader_age(zone) >= kMaxStoreCheckDuration;
+}
+
 void mark_unknown_health(const ZoneView& zone, admin::ClusterStatus& status) {
   const std::uint64_t count = list_awaited_servers(zone).size();
   if (count == 0) {

@@ -15,6 +15,9 @@ std::optional<Problem> find_survey_problem(const ZoneView& zone);
 // Returns whether the volume has a member of which that holds.
 bool awaits_member_report(const ZoneView& zone, const VolumeState& volume);
 
+// Returns whether the leader's wait for a majority of the servers is overdue. It changes no chain.
+bool awaits_server_majority(const ZoneView& zone);
+
 // During the survey, counts the servers and the volumes that are not known to be healthy as
 // unknown.
 void mark_unknown_health(const ZoneView& zone, admin::ClusterStatus& status);

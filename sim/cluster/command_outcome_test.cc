@@ -108,5 +108,24 @@ TEST_P(CommandOutcomeTest, RepetitionAppliesAChangeThatTheChainHasDiscarded) {
 
 INSTANTIATE_TEST_SUITE_P(LeaderChanges, CommandOutcomeTest, testing::Bool());
 
+// The parameter is the number of crashed members.
+class StalledListingTest : public ScenarioTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(StalledListingTest, FailsWithinTwoSeconds) {
+  const std::vector<NodeId> chain = start_with_volume({.server_count = 3, .rack_count = 3});
+  for (const NodeId server : std::span(chain).first(GetParam())) {
+    cluster_->stop_node(server, StopMode::kCrash);
+  }
+  world_.run_for(5s);
+  const Duration start_time = world_.get_time();
+  const auto response =
+      execute_admin_request(*cluster_, parse_admin_request("list_snapshots { name: 'v1' }"));
+  ASSERT_FALSE(response);
+  EXPECT_THAT(response.error().message, testing::HasSubstr("volume explain v1"));
+  EXPECT_LT(world_.get_time() - start_time, 2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Crashes, StalledListingTest, testing::Values(2, 3));
+
 }  // namespace
 }  // namespace catena::sim

@@ -11,6 +11,7 @@
 #include "config/chains/lost_snapshots.h"
 #include "config/snapshots/snapshot_catalog.h"
 #include "config/status/admin_reports.h"
+#include "config/status/clone_health.h"
 #include "wire/export_name.h"
 #include "wire/snapshot_loss.h"
 #include "wire/writer_description.h"
@@ -19,6 +20,8 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kChainTimeout = 8s;
+// A read returns within 2 s, unless it waits for a chain that is about to work.
+constexpr Duration kUnavailableListingTimeout = 1500ms;
 // A refused revert makes the head ask about the owner, and release one that has ended.
 constexpr Duration kOwnerReleaseTimeout = 2s;
 constexpr Duration kRevertRetryDelay = 100ms;
@@ -90,6 +93,12 @@ admin::SnapshotInfo describe_snapshot(const Catalog& catalog, const Report& repo
   return info;
 }
 
+std::unexpected<Error> make_silent_chain_error(const std::string& name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the chain of volume {0} does not answer; see `catena volume explain {0}`",
+                    name);
+}
+
 // Returns an operation that runs a job, and then calls `finish` until that returns a result.
 AdminOperation run_job(const AdminContext& context, const VolumeState& volume,
                        TableJobs::Planner planner, Finisher finish) {
@@ -112,9 +121,7 @@ AdminOperation run_job(const AdminContext& context, const VolumeState& volume,
         if (zone.get_time() < deadline) {
           return std::nullopt;
         }
-        return make_error(
-            ErrorCode::kFailedPrecondition,
-            "the chain of volume {0} does not answer; see `catena volume explain {0}`", name);
+        return make_silent_chain_error(name);
       };
 }
 
@@ -356,11 +363,24 @@ AdminOperation start_snapshot_listing(const AdminContext& context,
     }
     return std::nullopt;
   };
-  return run_job(context, **volume, list_snapshots,
-                 [response](const TableJobs::Job& job) -> AdminResult {
-                   CATENA_RETURN_IF_ERROR(job.result.value());
-                   return *response;
-                 });
+  AdminOperation listing = run_job(context, **volume, list_snapshots,
+                                   [response](const TableJobs::Job& job) -> AdminResult {
+                                     CATENA_RETURN_IF_ERROR(job.result.value());
+                                     return *response;
+                                   });
+  return [&zone = context.zone, listing = std::move(listing), id = (*volume)->id,
+          name = request.name(),
+          deadline = context.zone.get_time() +
+                     kUnavailableListingTimeout]() mutable -> std::optional<AdminResult> {
+    std::optional<AdminResult> result = listing();
+    const VolumeState* current = zone.find_volume(id);
+    if (!result && zone.get_time() >= deadline && current != nullptr &&
+        !current->record.volume().is_deleted() &&
+        get_chain_health(zone, *current) == "unavailable") {
+      return make_silent_chain_error(name);
+    }
+    return result;
+  };
 }
 
 Result<AdminOperation> start_snapshot_deletion(const AdminContext& context,

@@ -130,6 +130,43 @@ def test_dashboard_shows_the_unavailable_volume_first_with_a_selectable_cause(ma
         assert browser.execute_script("return getSelection().toString()") == selected_text != ""
 
 
+LIST_BROKEN_WORDS_SCRIPT = r"""
+    const words = [];
+    const walker = document.createTreeWalker(document.querySelector('#volume-rows'),
+                                             NodeFilter.SHOW_TEXT);
+    while (walker.nextNode()) {
+      for (const match of walker.currentNode.data.matchAll(/\w+/g)) {
+        const range = new Range();
+        range.setStart(walker.currentNode, match.index);
+        range.setEnd(walker.currentNode, match.index + match[0].length);
+        if (range.getClientRects().length > 1) {
+          words.push(match[0]);
+        }
+      }
+    }
+    return words;"""
+
+
+def test_volume_list_breaks_only_words_that_exceed_a_column_at_1280_pixels(cluster):
+    long_name = "n" * 128
+    for name in ("database", long_name):
+        cluster.create_volume(name)
+    cluster.run("snapshot", "create", "database@nightly")
+    cluster.run("volume", "clone", "database@nightly", "staging")
+    api = AdminApi(cluster)
+    with cluster.connect("database") as handle, open_dashboard(api.get_address(),
+                                                               api.token) as browser:
+        browser.set_window_size(1280, 1000)
+        handle.pwrite(bytes(4096), 0)
+        cluster.kill(cluster.get_chain("database")[0])
+        wait_for_text(browser, "#volume-rows", "is unreachable")
+        wait_for_text(browser, "#volume-rows", "gateway-1")
+        assert browser.execute_script(LIST_BROKEN_WORDS_SCRIPT) == [long_name]
+        assert browser.execute_script(
+            "const section = document.querySelector('#volume-rows').closest('section');"
+            "return section.scrollWidth <= section.clientWidth")
+
+
 def test_dashboard_shows_guests_and_explains_each_volume(cluster):
     cluster.create_volume("limited", "1G", "--iops-limit", 50)
     cluster.create_volume("idle", "1M", "--count", 20)

@@ -1,6 +1,6 @@
 # The dashboard's volume list broke words at 1,280 pixels
 
-**Found by** an independent tester (a model).
+**Found by** an earlier check of the product (a model), which left only a note.
 
 **How it showed.** Beside a long explanation, "default" and "degraded" were split over two lines.
 

@@ -1,6 +1,6 @@
 # `volume explain` blamed space beside an empty server
 
-**Found by** an independent tester (a model).
+**Found by** an earlier check of the product (a model), which left only a note.
 
 **How it showed.** The only spare server was draining, or in maintenance during another server's drain. The explanation said that no other server had 0 B free, and advised adding one.
 

@@ -1,6 +1,6 @@
 # `snapshot list` of an unavailable volume took 10 s
 
-**Found by** an independent tester (a model). A read is promised to return within 2 s.
+**Found by** an earlier check of the product (a model), which left only a note. A read is promised to return within 2 s.
 
 **Cause.** Only the chain has the list, and the query waited as long as a change of snapshots does.
 

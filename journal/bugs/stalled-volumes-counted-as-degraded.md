@@ -1,6 +1,6 @@
 # Volumes that could not serve were counted as degraded
 
-**Found by** an independent tester (a model).
+**Found by** an earlier check of the product (a model), which left only a note.
 
 **How it showed.** The whole zone had restarted, and fewer than half of the servers were back. `status` counted each volume with one returned member as degraded.
 

@@ -65,10 +65,23 @@ def list_former_hosts(volume: Any) -> list[str]:
 
 def list_ended_hosts(volume: Any, connector: Json, export_hosts: list[str]) -> list[str]:
     """Returns the hosts of the exports that end with the connection."""
-    former_hosts = connector.get(FORMER_HOSTS_KEY, "").split()
-    return list_current_hosts(volume, connector, export_hosts) + [
-        name for host in former_hosts if count_attachments(volume, host) == 0
-        for name in list_attachment_hosts(volume, host, export_hosts)]
+    host = connector["host"]
+    stored_connectors = [attachment.connector for attachment in volume.volume_attachment
+                         if (attachment.connector or {}).get("host") == host]
+    ended_hosts = []
+    if uses_internal_export(volume, connector, export_hosts):
+        ended_hosts.append(get_internal_host(host))
+        # An attachment that was updated during a copy has that export too.
+        if EXPORT_HOST_KEY not in connector or connector not in stored_connectors:
+            return ended_hosts
+    if len(stored_connectors) <= 1:  # Otherwise another attachment still uses the export.
+        ended_hosts += list_attachment_hosts(volume, host, export_hosts)
+        # The connector of a forced detach is the caller's, without the keys of this driver.
+        connector = {**next(iter(stored_connectors), {}), **connector}
+    for former_host in connector.get(FORMER_HOSTS_KEY, "").split():
+        if count_attachments(volume, former_host) == 0:
+            ended_hosts += list_attachment_hosts(volume, former_host, export_hosts)
+    return list(dict.fromkeys(ended_hosts))
 
 
 def list_attachment_hosts(volume: Any, host: str, export_hosts: list[str]) -> list[str]:
@@ -78,17 +91,10 @@ def list_attachment_hosts(volume: Any, host: str, export_hosts: list[str]) -> li
     return [host, internal_host] if is_unused else [host]
 
 
-def list_current_hosts(volume: Any, connector: Json, export_hosts: list[str]) -> list[str]:
-    host = connector["host"]
-    internal_host = get_internal_host(host)
+def uses_internal_export(volume: Any, connector: Json, export_hosts: list[str]) -> bool:
+    internal_host = get_internal_host(connector["host"])
     if EXPORT_HOST_KEY in connector:
-        is_internal = connector[EXPORT_HOST_KEY] == internal_host
-    else:
-        is_internal = internal_host in export_hosts and not any(
-            (attachment.connector or {}).get(IS_REPEATED_KEY)
-            for attachment in volume.volume_attachment)
-    if is_internal:
-        return [internal_host]
-    if count_attachments(volume, host) > 1:
-        return []  # Another one still uses the export.
-    return list_attachment_hosts(volume, host, export_hosts)
+        return bool(connector[EXPORT_HOST_KEY] == internal_host)
+    return internal_host in export_hosts and not any(
+        (attachment.connector or {}).get(IS_REPEATED_KEY)
+        for attachment in volume.volume_attachment)

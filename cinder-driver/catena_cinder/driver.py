@@ -193,6 +193,9 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
     @convert_errors()
     def initialize_connection(self, volume: Volume, connector: Json) -> Json:
         connection = describe_connection(volume, connector)
+        if connection.is_for_instance:
+            # A forced detach would take a leftover for the export of its connector.
+            self._delete_leftover_exports(volume)
         export = self._backend.create_export(
             volume.name, connection.export_host, is_new=connection.is_new,
             # A copy takes the volume from the export that an interrupted copy has left.
@@ -202,7 +205,7 @@ class CatenaDriver(driver.VolumeDriver):  # type: ignore[misc]
             self._backend.create_export(volume.name, get_internal_host(connector["host"]),
                                         may_take_over=False)
             connector[IS_REPEATED_KEY] = "true"
-        if connection.is_for_instance and (former_hosts := list_former_hosts(volume)):
+        if former_hosts := list_former_hosts(volume):
             connector[FORMER_HOSTS_KEY] = " ".join(former_hosts)
         connector[EXPORT_HOST_KEY] = connection.export_host
         return self._describe_export(export)

@@ -21,4 +21,6 @@ Undoing the survivor's seal was rejected. It has durably prepared the successor,
 
 **What remains.** Once the decision is sent, the temporary member is a member, and its failure needs a leader like any other.
 
+**A leader that returns meanwhile** was a lead from a review. Its epochs exceed the reserved one, and only the leader that has reserved it sends notices. `ReversionRaceTest` starts it at 64 moments, and found no fault.
+
 **Tests.** `ReversionTest` in `sim/cluster/exclusion_test.cc`.

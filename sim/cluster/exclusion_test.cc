@@ -393,6 +393,34 @@ TEST_F(ReversionTest, SuccessorThatMayBeRecordedIsNotGivenUp) {
   expect_stall_until_a_leader_runs();
 }
 
+// Probes are 2 s apart, and the third starts the reversion. The parameter selects when the config
+// service starts, so that its first seals arrive before, during or after that.
+class ReversionRaceTest : public ReversionTest, public WithParamInterface<int> {};
+
+TEST_P(ReversionRaceTest, ReturningLeaderLosesNoWrite) {
+  const NodeId temporary_member = find_temporary_member();
+  cluster_->get_network().isolate(temporary_member);
+  wait_for_step(proto::ChangeRequest::PROBE);
+  cluster_->get_network().get_options().maximum_latency = 100ms;
+  get_guest().queue_operations(20);
+  for (int step = 0; step < 120; ++step) {
+    if (step == 36 + GetParam()) {
+      start_config_service();
+    }
+    if (step == 90) {
+      cluster_->get_network().heal();
+      cluster_->get_network().partition(temporary_member, survivors_.front());
+    }
+    world_.run_for(25ms);
+  }
+  workload_->wait_until_idle("I/O during a reversion", 60s);
+  cluster_->get_network().get_options().maximum_latency = 1ms;
+  expect_healing_without_loss();
+  fmt::print("\n");
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, ReversionRaceTest, testing::Range(0, 64));
+
 TEST_F(ExclusionTest, RemovalAndSalvageRespectAnUnrecordedTemporaryMember) {
   start_chain();
   cut_off(kHeadAndTail);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "health/report_timing.h"
+
 namespace catena::config {
 namespace {
 
@@ -27,6 +29,11 @@ void ReachabilityMonitor::record_peer_status(NodeId peer, const proto::PeerStatu
   if (const TimePoint time{Duration(status.leader_clock_ns())};
       status.leader_clock_ns() != 0 && time <= now) {
     report.reply_time = time;
+  }
+  for (const std::uint32_t server : status.relayed_servers()) {
+    RelayPeriod& period =
+        relay_periods_.try_emplace(NodeId{server}, RelayPeriod{now, now}).first->second;
+    period = {now - period.end_time < kMaxReportAge ? period.start_time : now, now};
   }
 }
 
@@ -76,7 +83,13 @@ bool ReachabilityMonitor::should_yield(bool expects_peers, TimePoint now) {
 }
 
 bool ReachabilityMonitor::should_yield_for_links(const ServerPredicate& is_awaited, TimePoint now) {
-  bool has_unheard_stall = false;
+  // A server has no stall of its own if the requests wait before it. After a partition, its
+  // connection to the leader may merely be the last to recover.
+  bool has_unheard_stall = std::ranges::any_of(relay_periods_, [&](const auto& entry) {
+    const auto& [server, period] = entry;
+    return now - period.end_time < kMaxReportAge &&
+           period.end_time - period.start_time > kMaxConnectionBackoff && is_awaited(server);
+  });
   int peer_count = 0;
   int failed_peer_count = 0;
   for (const auto& [peer, report] : peer_reports_) {

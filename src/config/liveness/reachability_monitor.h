@@ -32,7 +32,7 @@ class ReachabilityMonitor {
   // Call it every kCheckInterval while leading. `expects_peers` tells whether the zone has servers
   // and other replicas. Time is counted in calls, so that a pause of this process has no effect.
   bool should_yield(bool expects_peers, TimePoint now);
-  // Like should_yield, for a fault of some links: a stalled server reaches a follower although
+  // Like should_yield, for a fault of some links: a server reaches a follower although
   // `is_awaited` holds for it, or no follower's large probes return.
   bool should_yield_for_links(const ServerPredicate& is_awaited, TimePoint now);
 
@@ -46,11 +46,17 @@ class ReachabilityMonitor {
     TimePoint time;
     TimePoint reply_time = TimePoint::min();  // Of the last reply that the peer has returned.
   };
+  // A period in which followers have relayed a server's heartbeats without a gap.
+  struct RelayPeriod {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
 
   [[nodiscard]] std::size_t count_heard_servers(TimePoint now) const;
 
   absl::btree_map<NodeId, Heartbeat> heartbeats_;
   absl::btree_map<NodeId, PeerReport> peer_reports_;
+  absl::btree_map<NodeId, RelayPeriod> relay_periods_;
   int failed_check_count_ = 0;
   int isolated_yield_count_ = 0;  // Since it last heard a server or a peer as the leader.
   int link_fault_count_ = 0;

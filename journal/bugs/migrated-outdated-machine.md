@@ -37,7 +37,7 @@ A machine whose held write has timed out is not outdated while the owner is idle
 another client owns the volume.
 
 An independent tester of the fixes (a model) found a hole: a machine that had reconnected to a second gateway of its host was a client without a first access there, and
-only that access [takes over its past](one-client-for-each-host.md). The flush of a client that has related ones now makes the access first (`test_flush_on_second_gateway.py`).
+only that access [takes over its past](one-client-for-each-host.md). The flush of a client that has related ones now states the first access that it would inherit (`test_flush_on_second_gateway.py`).
 
 **Cost.** A flush that does not follow a write takes one commit, at most 20 a second for a client, and waits while the chain is stalled. So do `stop` and `quit` of
 an idle QEMU, and a machine cannot migrate away from a gateway that is cut off. A reader that has opened the volume for writing gets EPERM for a flush once it is outdated.

@@ -44,4 +44,5 @@ A connection at first counted as open until its gateway had seen it close, which
 ## A flush counted as a first access
 
 An independent tester (a model) found that the rule for flushes on a second gateway refused rightful writers. Any related client made the flush register a first access, so the process's own later write on the other gateway outdated it.
-The flush now asks first, and registers an access only if the reply shows that the process has seen an older state than the current one. `test_flush_counts_as_first_access.py` failed before. No further tester has seen this fix.
+A first fix registered the access only if the process had seen an older commit index than the reply's. Another tester showed that this holds after any read, because the flush's own barrier raises that index.
+A flush now registers nothing. It asks again with the first access that the client would inherit, which costs one more commit whenever that changes. The test is `test_flush_counts_as_first_access.py`.

@@ -150,6 +150,7 @@ class ClientSession {
   // In flush_confirmation.cc.
   void send_flush_query();
   void finish_flushes(const proto::OwnershipReply& reply);
+  void repeat_flush_query(Duration delay);
   void fail_flushes(IoStatus status);
 
   // In version_2_session.cc.
@@ -183,7 +184,9 @@ class ClientSession {
   std::vector<Attachment::Completion> waiting_flushes_;
   std::vector<Attachment::Completion> sent_flushes_;
   std::optional<TimePoint> flush_query_time_;  // While control_window has that query.
-  bool does_flush_need_access_ = false;
+  Timer flush_retry_timer_{context_.loop};
+  // What a flush states instead of a first access: that of the process on other gateways.
+  std::uint64_t inherited_access_index_ = UINT64_MAX;
   TimePoint current_until_ = TimePoint::min();
   Lifetime lifetime_;
 };

@@ -17,6 +17,7 @@ using proto::OwnershipRequest;
 constexpr Duration kConfirmationLifetime = 50ms;
 // The reply to an older request may have waited in a paused or partitioned gateway.
 constexpr Duration kMaxConfirmationAge = 1s;
+constexpr Duration kRelatedClientRetryDelay = 500ms;
 
 }  // namespace
 
@@ -33,10 +34,7 @@ bool ClientSession::needs_flush_confirmation() const {
 }
 
 void ClientSession::send_flush_query() {
-  if (does_flush_need_access_ && !record.has_first_access_index()) {
-    if (is_saved() && !retry_timer_.is_running()) {
-      send_operation(OwnershipRequest::ACCESS);
-    }
+  if (flush_retry_timer_.is_running()) {
     return;
   }
   count_probe("gateway.flush_query");
@@ -45,7 +43,7 @@ void ClientSession::send_flush_query() {
   request.set_is_flush(true);
   request.set_client_number(record.client_number());
   request.set_first_access_index(record.has_first_access_index() ? record.first_access_index()
-                                                                 : UINT64_MAX);
+                                                                 : inherited_access_index_);
   request.set_handover_index(record.handover_index());
   sent_flushes_ = std::exchange(waiting_flushes_, {});
   flush_query_time_ = context_.loop.get_time();
@@ -54,14 +52,17 @@ void ClientSession::send_flush_query() {
 
 void ClientSession::finish_flushes(const proto::OwnershipReply& reply) {
   const TimePoint start_time = std::exchange(flush_query_time_, std::nullopt).value();
-  // Only a first access takes over the older state that the process has seen on other gateways.
-  if (!record.has_first_access_index() && !reply.is_outdated()) {
+  // The query must cover what the process has seen on other gateways, which only a reply can tell.
+  if (!record.has_first_access_index()) {
     const auto related_clients = context_.client_store.find_related_clients(record);
-    if (!related_clients ||
-        get_first_access_index(record, *related_clients, reply) < reply.commit_index()) {
-      does_flush_need_access_ = true;
-      std::ranges::move(sent_flushes_, std::back_inserter(waiting_flushes_));
-      sent_flushes_.clear();
+    if (!related_clients) {
+      repeat_flush_query(kRelatedClientRetryDelay);
+      return;
+    }
+    const std::uint64_t index = get_first_access_index(record, *related_clients, reply);
+    const std::uint64_t inherited_index = index < reply.commit_index() ? index : UINT64_MAX;
+    if (std::exchange(inherited_access_index_, inherited_index) != inherited_index) {
+      repeat_flush_query(0ns);
       return;
     }
   }
@@ -80,6 +81,12 @@ void ClientSession::finish_flushes(const proto::OwnershipReply& reply) {
   for (Attachment::Completion& callback : std::exchange(sent_flushes_, {})) {
     callback(result);
   }
+}
+
+void ClientSession::repeat_flush_query(Duration delay) {
+  std::ranges::move(sent_flushes_, std::back_inserter(waiting_flushes_));
+  sent_flushes_.clear();
+  flush_retry_timer_.start(delay, [this] { handler_.dispatch_requests(); });
 }
 
 void ClientSession::fail_flushes(IoStatus status) {

@@ -5,6 +5,7 @@ import contextlib
 import nbd
 import pytest
 
+from cluster import wait_until
 from harness import IO_TIMEOUT, make_block, require_condition
 from ownership_support import (create_volume, start_writer, wait_for_connection_count,
                                wait_for_owner)
@@ -21,11 +22,15 @@ def try_write(client):
     return False
 
 
+@pytest.mark.parametrize("access", ["write", "read"])
 @pytest.mark.parametrize("flushes", [True, False], ids=["flush", "control"])
-def test_only_writer_moves_to_a_second_gateway(cluster, flushes):
+def test_only_writer_moves_to_a_second_gateway(cluster, flushes, access):
     create_volume(cluster)
     first_client = cluster.connect_client("v")
-    first_client.write_blocks("A", 0, 1)
+    if access == "write":
+        first_client.write_blocks("A", 0, 1)
+    else:
+        require_condition(first_client.read_data(0), "the read failed")
     second_client = cluster.connect_client("v", "gateway-2")
     if flushes:
         send_flush(second_client)
@@ -47,3 +52,23 @@ def test_process_that_has_only_flushed_succeeds_the_owner(cluster, gateway):
     wait_for_owner(cluster, None)
 
     assert try_write(clients[1])
+
+
+def test_flush_fails_once_a_read_on_the_other_gateway_is_outdated(cluster):
+    create_volume(cluster)
+    owner = start_writer(cluster, "A")
+    require_condition(cluster.connect_client("v").read_data(0), "the read failed")
+    second_client = cluster.connect_client("v", "gateway-2")
+    send_flush(second_client)
+    owner.write_block("B")
+    owner.quit_process()
+    wait_for_owner(cluster, None)
+
+    def is_flush_refused():
+        try:
+            send_flush(second_client)
+        except nbd.Error as error:
+            return error.errno == "EPERM"
+        return False
+
+    wait_until(is_flush_refused, "the first flush's confirmation has expired")

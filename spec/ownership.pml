@@ -452,6 +452,28 @@ end:
        clear_alone_flags();
        result = 0
      }
+  :: d_step { /* A client that has read flushes beside the owner, and may complete a migration. */
+       IS_RUNNING(client) && SELF.has_access && HAS_OTHER_OWNER && SELF.handover_index == 0 &&
+       table.min_number <= SELF.number && table.last_write_index <= SELF.first_access_index ->
+#ifndef MISTAKE_FLUSH_OF_READER_IS_NOT_HELD
+       FOR_CLIENTS(other) {
+         if
+         :: other > client && clients[other].number != 0 && !clients[other].has_access ->
+            result = HELD
+         :: else
+         fi
+       }
+#endif
+       FOR_CLIENTS(other) {
+         if
+         :: result != HELD && other > client && clients[other].number != 0 &&
+                !clients[other].has_access ->
+            clients[other].source = client + 1
+         :: else
+         fi
+       }
+       result = 0
+     }
   :: d_step { /* The client sends a write. */
        IS_RUNNING(client) && SELF.has_access && !SELF.has_write && write_count < MAX_WRITES ->
        write_count++;

@@ -46,15 +46,34 @@ Unidentified connections and NVMe exports do not ask, and a head of 0.3.0 answer
 **Tests.** `test_outdated_machine_cannot_migrate.py` and `test_machine_migrates_after_held_write.py`. A first version booted a Linux guest and had the same
 results, but that boot timed out on an overloaded machine, so the tests' QEMU has no guest.
 
-## What remains
+## Third fix, for a second start that has only read
 
-A second start that has only read is current while the owner is idle. If it is migrated then, and the owner writes and leaves before the target's first access,
-the target writes from outdated memory. At its flush it has connected and read beside an idle owner, which is exactly the state of that owner's real target
+Such a machine is current while the owner is idle. If it was migrated then, and the owner wrote and left before the target's first access,
+the target wrote from outdated memory. At its flush it has connected and read beside an idle owner, which is also the state of that owner's real target
 after the switch, whose flushes must succeed.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Hold such a flush like a write | Every QEMU that only reads beside an idle owner would take 60 s to stop or quit. |
+| Hold every such flush like a write | Every QEMU that only reads beside an idle owner would take 60 s to stop or quit. |
 | Let the owner's next write outdate the clients that connected before such a flush | A backup that closes the volume during a real migration would stop the target. |
+| Hold it if a later client has connected | Two readers would hold each other's flushes. |
+| Hold it if a later local client has made no access | Chosen. Only such a client can be an unprotected target, because any write outdates one that has read. The real target's flush ends when its source leaves. |
 
-The expected failure is `test_target_of_a_second_start_is_outdated_by_the_owners_later_write`.
+The head remembers up to 16 such clients, and counts any client of an earlier epoch as one, so no record or format changes.
+
+**Cost.** A reader that has opened the volume for writing waits up to 60 s in its first flush beside an idle owner, and gets EPERM, if a later client has connected without reading. That may
+have left, as `nbdinfo --size` does. Beside a dead owner it waits 30 s. A head of 0.3.0 holds nothing.
+
+**Tests.** `test_second_start_cannot_migrate.py`, `ReaderFlushTest`, and the mistake `FLUSH_OF_READER_IS_NOT_HELD` of `ownership.pml`.
+
+## What remains
+
+**No owner at the flush.** Two starts have only read, or the first has lost its ownership by closing its socket or by 30 s of silence. The second is migrated, and the first then writes and leaves.
+There is no owner whose release could end a hold, and the gateway sees the same requests if the first is the source and the second a backup.
+Refusing the flush would fail every migration of a machine that has not written since its last one. The expected failure is
+`test_target_of_a_second_start_is_outdated_by_a_first_start_that_had_only_read`.
+
+**An outdated machine on NVMe.** The controller reports no volatile cache, so Linux sends it no flush. Reporting one would not help: for a file or device, QEMU skips the flush of a disk that
+has had no write since the last. A trace of QEMU 7.2 with a file and `cache.direct` showed no request during a migration after a read, or after a write and its flush, and one after a write alone.
+An idle source thus sends nothing, and its target is a new export beside an outdated one. So is every boot or migration after a takeover whose old export has not been deleted yet, and refusing
+it would stop those machines. Only the program that starts the migration knows the source. The expected failure is `test_target_of_outdated_export.py`.

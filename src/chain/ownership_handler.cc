@@ -17,6 +17,7 @@ using proto::OwnershipReply;
 using proto::OwnershipRequest;
 
 constexpr Duration kMaxUnconfirmedSilence = 1s;
+constexpr std::size_t kMaxIdleClientCount = 16;
 
 bool is_copy(const OwnershipRequest& left, const OwnershipRequest& right) {
   return left.gateway() == right.gateway() && left.request_id() == right.request_id() &&
@@ -200,6 +201,9 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
                           .kind = RecordKind::kOpenClient,
                           .keeps_reader_list = context_.is_format_4_enabled() ? 1U : 0U});
       reply.set_client_number(state.client_count);
+      if (request.process_id() != 0) {
+        add_idle_client(state.client_count);
+      }
       break;
     case OwnershipRequest::IMPORT:
       reply.set_client_number(table_.get_imported_number(
@@ -208,6 +212,9 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
       break;
     case OwnershipRequest::ACCESS:
       reply.set_result(execute_access(request));
+      if (reply.result() == OwnershipReply::OK) {
+        idle_clients_.erase(request.client_number());
+      }
       break;
     case OwnershipRequest::ACQUIRE: {
       // An owner acquires again after a restart of its gateway. Later readers have waited for it,
@@ -233,11 +240,7 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
           request.is_flush() && !has_priority(request) &&
           table_.is_outdated(request.client_number(), request.first_access_index()));
       reply.set_min_client_number(request.is_flush() ? state.min_client_number : 0);
-      if (request.is_flush() && request.client_number() == state.last_writer.number) {
-        set_target_count(state.client_count);
-      } else {
-        append_tag(OwnerTag{.kind = RecordKind::kBarrier});
-      }
+      reply.set_result(execute_query(request));
       break;
   }
   if (reply.result() == OwnershipReply::HELD) {
@@ -301,6 +304,53 @@ OwnershipHandler::Result OwnershipHandler::execute_access(const OwnershipRequest
   return OwnershipReply::OK;
 }
 
+// The flush of a client that has read may complete its migration. Its target would then pass for
+// that of the owner, whose later writes would not outdate it.
+OwnershipHandler::Result OwnershipHandler::execute_query(const OwnershipRequest& request) {
+  const OwnerTable::State& state = table_.get_state();
+  const std::uint64_t number = request.client_number();
+  if (request.is_flush() && request.first_access_index() != UINT64_MAX && !has_priority(request) &&
+      !table_.is_outdated(number, request.first_access_index()) && may_have_target(number) &&
+      !try_release_owner(request)) {
+    count_probe("chain.flush_held");
+    return OwnershipReply::HELD;
+  }
+  if (request.is_flush() && number == state.last_writer.number) {
+    set_target_count(state.client_count);
+  } else {
+    append_tag(OwnerTag{.kind = RecordKind::kBarrier});
+  }
+  return OwnershipReply::OK;
+}
+
+bool OwnershipHandler::try_release_owner(const OwnershipRequest& request) {
+  const OwnerTable::State& state = table_.get_state();
+  if (state.owner.number == 0) {
+    return true;
+  }
+  monitor_.record_wait(state, context_.loop.get_time());
+  if (request.table_version() == state.version) {
+    monitor_.inherit_silence(std::chrono::milliseconds(request.owner_silence_ms()));
+  }
+  if (!monitor_.should_release(state.owner_never_expires != 0)) {
+    return false;
+  }
+  release_owner();
+  return true;
+}
+
+void OwnershipHandler::add_idle_client(std::uint64_t client_number) {
+  idle_clients_.insert(client_number);
+  if (idle_clients_.size() > kMaxIdleClientCount) {
+    untracked_client_count_ = idle_clients_.extract(idle_clients_.begin()).value();
+  }
+}
+
+bool OwnershipHandler::may_have_target(std::uint64_t client_number) const {
+  return untracked_client_count_ > client_number ||
+         idle_clients_.upper_bound(client_number) != idle_clients_.end();
+}
+
 bool OwnershipHandler::has_priority(const OwnershipRequest& request) const {
   return table_.get_state().owner.number == request.client_number() ||
          table_.is_handover_valid(request.client_number(), request.handover_index());
@@ -322,16 +372,9 @@ OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipReques
       count_probe("chain.outdated_client_refused");
       return OwnershipReply::OUTDATED;
     }
-    if (state.owner.number != 0) {
-      monitor_.record_wait(state, context_.loop.get_time());
-      if (request.table_version() == state.version) {
-        monitor_.inherit_silence(std::chrono::milliseconds(request.owner_silence_ms()));
-      }
-      if (!monitor_.should_release(state.owner_never_expires != 0)) {
-        count_probe("chain.acquisition_held");
-        return OwnershipReply::HELD;
-      }
-      release_owner();
+    if (!try_release_owner(request)) {
+      count_probe("chain.acquisition_held");
+      return OwnershipReply::HELD;
     }
   }
   if (request.table_version() != state.version) {

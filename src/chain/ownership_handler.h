@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 #include <variant>
 
 #include "chain/owner_monitor.h"
@@ -63,6 +64,12 @@ class OwnershipHandler {
   Result execute_access(const proto::OwnershipRequest& request);
   Result execute_acquire(const proto::OwnershipRequest& request);
   Result execute_release(const proto::OwnershipRequest& request);
+  Result execute_query(const proto::OwnershipRequest& request);
+  // Returns false while the request must be held. Otherwise the volume has no owner any more.
+  bool try_release_owner(const proto::OwnershipRequest& request);
+  void add_idle_client(std::uint64_t client_number);
+  // Returns whether a later client may have made no access yet, like the target of a migration.
+  [[nodiscard]] bool may_have_target(std::uint64_t client_number) const;
   [[nodiscard]] bool is_valid(const proto::OwnershipRequest& request) const;
   // Returns whether the client is the owner or has a handover.
   [[nodiscard]] bool has_priority(const proto::OwnershipRequest& request) const;
@@ -80,6 +87,10 @@ class OwnershipHandler {
   OwnerMonitor monitor_;
   Duration confirmed_silence_{};  // The owner's, when a record last tested the chain.
   OwnerTable table_;
+  // The identified clients that have opened the volume in this epoch and made no access.
+  std::set<std::uint64_t> idle_clients_;
+  // Any client up to this number may be idle too.
+  std::uint64_t untracked_client_count_ = table_.get_state().client_count;
   std::list<Entry> queue_;
   std::list<Entry> executed_;  // Their replies wait for a commit.
 };

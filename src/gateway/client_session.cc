@@ -383,17 +383,28 @@ void ClientSession::handle_held_write(const OwnershipReply& reply) {
   }
   held_duration_ += std::min(now - held_time_.value_or(now), kMaxHoldInterval);
   held_time_ = now;
-  if (held_duration_ >= kHoldTimeout - kMaxHoldInterval) {
-    handler_.request_host(reply.owner());
-  }
-  if (held_duration_ >= kHoldTimeout && !record.has_expired_write()) {
-    record.set_has_expired_write(true);
-    context_.client_store.save_record(record, [] {});
-  }
-  if (held_duration_ >= kHoldTimeout || !handler_.has_active_connection(*this)) {
+  if (check_hold_expired(held_duration_, reply)) {
     count_probe("gateway.held_write_refused");
     refuse_writes(IoStatus::kNotOwner, describe_held_client(reply));
   }
+}
+
+bool ClientSession::continue_flush_hold(const OwnershipReply& reply) {
+  const TimePoint now = context_.loop.get_time();
+  flush_hold_.duration += std::min(now - flush_hold_.time.value_or(now), kMaxHoldInterval);
+  flush_hold_.time = now;
+  return !record.has_expired_write() && !check_hold_expired(flush_hold_.duration, reply);
+}
+
+bool ClientSession::check_hold_expired(Duration duration, const OwnershipReply& reply) {
+  if (duration >= kHoldTimeout - kMaxHoldInterval) {
+    handler_.request_host(reply.owner());
+  }
+  if (duration >= kHoldTimeout && !record.has_expired_write()) {
+    record.set_has_expired_write(true);
+    context_.client_store.save_record(record, [] {});
+  }
+  return duration >= kHoldTimeout || !handler_.has_active_connection(*this);
 }
 
 // `volume attach` has no effect on an owner of the same gateway.

@@ -138,6 +138,10 @@ class ClientSession {
   bool succeed_export(const proto::OwnershipReply& reply);
   [[nodiscard]] bool is_preceding_export(const proto::Writer& writer) const;
   void handle_held_write(const proto::OwnershipReply& reply);
+  // Returns false if the held flushes must fail.
+  bool continue_flush_hold(const proto::OwnershipReply& reply);
+  // Returns whether a write or flush that has been held for `duration` must fail.
+  bool check_hold_expired(Duration duration, const proto::OwnershipReply& reply);
   void handle_outdated_write(const proto::OwnershipReply& reply);
   void mark_outdated();
   void start_retry_timer(Duration delay);
@@ -184,6 +188,11 @@ class ClientSession {
   std::vector<Attachment::Completion> waiting_flushes_;
   std::vector<Attachment::Completion> sent_flushes_;
   std::optional<TimePoint> flush_query_time_;  // While control_window has that query.
+  struct FlushHold {
+    std::optional<TimePoint> time;  // Of the last HELD.
+    Duration duration{};            // As held_duration_.
+  };
+  FlushHold flush_hold_;
   Timer flush_retry_timer_{context_.loop};
   // What a flush states instead of a first access: that of the process on other gateways.
   std::uint64_t inherited_access_index_ = UINT64_MAX;

@@ -153,6 +153,20 @@ TEST_F(ClientSessionTest, HeldWriteFailsAfterSixtySecondsInWhichTheChainHasServe
   EXPECT_THAT(results_, SizeIs(1));
 }
 
+TEST_F(ClientSessionTest, HeldFlushFailsAfterSixtySecondsAndTheNextOneAtOnce) {
+  const auto attachment = attach_volume();
+  attachment->confirm_flush(record_result());
+  hold_writes_for(59s);
+  EXPECT_THAT(results_, IsEmpty());
+  hold_writes_for(2s);
+  ASSERT_THAT(get_statuses(), ElementsAre(IoStatus::kNotOwner));
+  EXPECT_THAT(results_[0].cause, HasSubstr("owned by pid 4711 on gateway-2"));
+
+  attachment->confirm_flush(record_result());
+  hold_writes_for(50ms);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kNotOwner, IoStatus::kNotOwner));
+}
+
 TEST_F(ClientSessionTest, OutdatedWriteNamesTheWriterAndItsHost) {
   const auto attachment = attach_volume();
   write_blocks(*attachment, 2);

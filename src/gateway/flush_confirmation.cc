@@ -66,13 +66,19 @@ void ClientSession::finish_flushes(const proto::OwnershipReply& reply) {
       return;
     }
   }
+  const bool is_flush_held = reply.result() == proto::OwnershipReply::HELD;
+  if (is_flush_held && continue_flush_hold(reply)) {
+    repeat_flush_query(std::chrono::milliseconds(reply.retry_after_ms()));
+    return;
+  }
+  flush_hold_ = {};
   IoResult result;
   if (reply.is_outdated()) {
     count_probe("gateway.outdated_flush_refused");
     mark_outdated();
     result = {.status = IoStatus::kNotOwner, .cause = describe_outdated_client(reply)};
-  } else if (record.has_expired_write() && reply.has_owner() &&
-             reply.owner().client_number() != record.client_number()) {
+  } else if (is_flush_held || (record.has_expired_write() && reply.has_owner() &&
+                               reply.owner().client_number() != record.client_number())) {
     // Its target would pass for that of the owner, whose later writes would not outdate it.
     result = {.status = IoStatus::kNotOwner, .cause = describe_held_client(reply)};
   } else {
@@ -90,6 +96,7 @@ void ClientSession::repeat_flush_query(Duration delay) {
 }
 
 void ClientSession::fail_flushes(IoStatus status) {
+  flush_hold_ = {};
   for (auto* flushes : {&sent_flushes_, &waiting_flushes_}) {
     for (Attachment::Completion& callback : std::exchange(*flushes, {})) {
       callback({.status = status});

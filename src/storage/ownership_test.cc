@@ -92,6 +92,65 @@ TEST_F(OwnershipTest, SecondWriterIsHeldUntilTheOwnerIsReleased) {
   EXPECT_EQ(send(owner, OwnershipRequest::ACQUIRE), OwnershipReply::OUTDATED);
 }
 
+class ReaderFlushTest : public OwnershipTest {
+ protected:
+  ReaderFlushTest()
+      : owner_(open_client()), write_(acquire_and_write(owner_)), reader_(open_client()) {
+    reader_.set_is_flush(true);
+  }
+
+  OwnershipRequest open_local_client() {
+    OwnershipRequest client;
+    client.set_process_id(4711);
+    EXPECT_EQ(send(client, OwnershipRequest::OPEN), OwnershipReply::OK);
+    return client;
+  }
+  OwnershipReply::Result send_flush() { return send(reader_, OwnershipRequest::QUERY); }
+
+  OwnershipRequest owner_;
+  WriteRequest write_;
+  OwnershipRequest reader_;
+};
+
+TEST_F(ReaderFlushTest, IsHeldOnlyWhileALaterLocalClientHasMadeNoAccess) {
+  open_client();
+  EXPECT_EQ(send_flush(), OwnershipReply::OK);
+  OwnershipRequest target = open_local_client();
+  EXPECT_EQ(send_flush(), OwnershipReply::HELD);
+  wait_while_held(target, OwnershipRequest::ACCESS, 5s);
+  EXPECT_EQ(send_flush(), OwnershipReply::OK);
+}
+
+TEST_F(ReaderFlushTest, IsHeldAcrossAChainChangeUntilTheOwnerWrites) {
+  open_local_client();
+  change_chain({1, 0, 2});
+  EXPECT_EQ(send_flush(), OwnershipReply::HELD);
+  change_chain({0, 1, 2});
+  WriteRequest write = make_request(Operation::kWrite, 0, kBlockSize);
+  write.session_token = write_.session_token;
+  write.acquire_index = write_.acquire_index;
+  EXPECT_EQ(send_write(write, 'b', kHead), ReplyStatus::kOk);
+  EXPECT_EQ(send_flush(), OwnershipReply::OK);
+  EXPECT_TRUE(reply_.is_outdated());
+}
+
+TEST_F(ReaderFlushTest, IsHeldUntilASilentOwnerExpires) {
+  open_local_client();
+  EXPECT_GE(wait_while_held(reader_, OwnershipRequest::QUERY, 1min), OwnerMonitor::kExpiryTimeout);
+  EXPECT_EQ(reply_.result(), OwnershipReply::OK);
+  EXPECT_FALSE(reply_.is_outdated() || reply_.has_owner());
+}
+
+TEST_F(ReaderFlushTest, IsNotHeldBeforeTheFirstAccessOrWithAHandover) {
+  open_local_client();
+  const LogIndex first_access_index = reader_.first_access_index();
+  reader_.set_first_access_index(UINT64_MAX);
+  EXPECT_EQ(send_flush(), OwnershipReply::OK);
+  reader_.set_first_access_index(first_access_index);
+  reader_.set_handover_index(reply_.commit_index());
+  EXPECT_EQ(send_flush(), OwnershipReply::OK);
+}
+
 TEST_F(OwnershipTest, HeldWriterIsRefusedOnceTheOwnerWrites) {
   OwnershipRequest owner = open_client();
   WriteRequest write = acquire_and_write(owner);

@@ -16,15 +16,15 @@ def volume(cluster):
     create_volume(cluster)
 
 
-def test_target_of_a_second_start_is_outdated_by_the_owners_later_write(cluster):
-    """The second start has only read. Its target connects and waits like one of the owner."""
-    owner = start_writer(cluster, "O")
+def test_target_of_a_second_start_is_outdated_by_a_first_start_that_had_only_read(cluster):
+    """The volume has no owner. The target connects and waits like one of the first start."""
+    first_machine = start_reader(cluster)
     source = PausedQemu(cluster, get_arguments(cluster))
     source.read_block()
     target = cluster.start_qemu(get_arguments(cluster))
     has_migrated = source.migrate_machine() == "completed"
-    owner.write_block("N")
-    owner.quit_process()
+    first_machine.write_block("N")
+    first_machine.quit_process()
 
     assert not (has_migrated and target.try_write("X", IO_TIMEOUT))
 

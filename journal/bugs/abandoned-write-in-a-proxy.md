@@ -47,8 +47,23 @@ also refills its socket. One program opened six connections to a volume with a l
 | 32 | At most 0.01 s | 0.4 to 1.0 s | 5 MiB | 149 MiB |
 
 That memory is outside the budget, and a volume may have 128 connections, so one tenant could exhaust the gateway. Inside the budget, the read-ahead would hold the memory that the same requests
-need in order to run. A separate pool would bound it, but the write is lost again whenever that pool is in use, the proxy needs over 1 s to refill the socket, or the 5 s end. A test of
-it would depend on those times too. What is left to try is that pool, or a file in its place, with those limits.
+need in order to run.
+
+## The third attempt, with a bounded pool, which was not committed
+
+The same read-ahead took at most 16 MiB from a connection and 32 MiB from all of a volume. The four expected failures and the other tests of both files passed again.
+Three small changes of the first case each still lost the acknowledged write (one run each, on a loaded machine):
+
+| The proxy | Handshake | Last write |
+|---|---|---|
+| Holds 14 MiB, as in the tests | 1.7 s | The new one |
+| The same, beside three other backlogged connections that fill the pool | 0.2 s | The abandoned one |
+| Holds 34 MiB | 1.1 s | The abandoned one |
+| Holds 14 MiB, and pauses for 2 s before the last 2 MiB | 1.7 s | The abandoned one |
+
+Four of six handshakes of a direct client with deep queues took 0.4 to 1.6 s. A file in place of the pool would move the first two bounds, but not the third: a socket that has been
+empty for any finite time does not show that the proxy is. The gateway would then have to wait for the old connection's end, which a direct client that keeps both open never sends.
+So the attempt delays ordinary clients and keeps no promise. A fix needs the proxy or the client to mark the order, and NBD has no means for that.
 
 ## Related cases
 

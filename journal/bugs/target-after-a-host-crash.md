@@ -13,4 +13,8 @@ The head writes the count into a barrier record, in format 4, so the other membe
 **Cost.** One more record when an owner is voided, and when it is then released. If B has not read since A became silent, A's writes are voided only by B's first write,
 and C is still refused: nothing then shows that A was silent when C connected. The same holds if A is an NVMe export.
 
+**Why that stays.** The head could count A's targets at its last write or flush, whatever ends its ownership. But B and C then send what a third writer and A's real target send
+if A's hypervisor does not flush at the switch, and A's gateway dies before it has released A. That target would write from outdated memory. The refusal loses no data, and
+needs a machine that is migrated before it has read its disk, which no guest that boots from it is.
+
 **Tests.** `test_migration_after_host_crash.py`, which has an expected failure for that case, and the mistakes `VOID_OWNER_HAS_TARGETS` and `FLUSH_HAS_NO_TARGETS` of `ownership.pml`.

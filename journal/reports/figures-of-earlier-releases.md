@@ -1,6 +1,6 @@
-# The figures of 0.1.0 and 0.2.0
+# The figures of earlier releases
 
-These sections stood in the docs until 0.3.0. Each names the commit that it measured, and its commands are those of that
+These sections stood in the docs until 0.3.0, and the last one until 0.4.0. Each names the commit that it measured, and its commands are those of that
 commit. [The performance page](../../docs/performance.md) has the current figures. The comparison with Vitastor and with
 nbdkit was not repeated.
 
@@ -481,3 +481,58 @@ would take 35 and 44 s, or 117 and 147 s with 600,000 volumes.
 
 A recorder of 0.1.0 with 1,000 volumes and 8,400 requests/s to a gateway over loopback TCP used 0.46 of a core and
 57 MB. Its record of one minute with a fault had 85 KB.
+
+## A full zone
+
+A full zone has 900 servers, 60,000 volumes and 400,000 writes/s. Commit `f3d7ee41` ran its load for each server and its size in two zones on separate machines,
+**not both at once**. No read was wrong, no write was lost and no request failed in 34 million. The journal has the drills with [1,000 servers on one machine](a-thousand-servers-on-one-machine.md).
+
+Commit `7d480add` and 0.3.0 each ran [both at once](full-zone-of-0.4.0.md), one time, on machines of which over a quarter lacked CPU time. No read was wrong, but **the write p99 through the cut was 50 s**, against 65 s
+with 0.3.0, and over 30 s before it. 90% of the volumes had three copies after 22 s, against 38 s. The cut was found after **2.7 s**, against 1.2 s. The tables below are those of `f3d7ee41`.
+
+| Zone | Storage machines, 4 cores, in 20 racks | Clients, 8 cores | Volumes, and data in each | Writes/s |
+|---|---|---|---|---|
+| 60 servers | 20, with 3 stores of 256 MiB | 4 | 4,000; 1.1 MiB | 26,700 |
+| 900 servers | 60, with 15 stores of 64 MiB | 8 | 60,000; 280 KiB | 53,400 |
+
+Each has three config machines, default settings, TLS, and stores on disks that are 85% full. The machines are virtual, and their hosts withhold a tenth of the CPU time, from some of them half.
+The network is a user-space tunnel, and speeds vary by 2x or more between machines and runs. Each client ran the [drill's](../../docs/drills.md#on-separate-machines) recorder:
+
+```sh
+catena drill record --state drill.state --output client.record --targets "$racks" \
+    --rate 7410 --read-fraction 0.1 --volume-skew 0.8 --depth 64
+```
+
+### Mass faults in a full zone
+
+The versions alternated on the same machines. A cell lists every run: two with 60 servers, on two sets of machines, and one with 900. Misses of this version are bold.
+
+| | Target | 60 servers | With 0.2.1 | 900 servers | With 0.2.1 |
+|---|---|---|---|---|---|
+| Bare round trip under the load: p99, ms | | 11; 9 | 29; 97 | 60 | 1,540 |
+| Fault-free write: p50, ms | | 9.0; 7.4 | 9.7; 10.5 | 12.8 | 12.5 |
+| Its p99, ms | 3x the round trip | **61**; **54** | 56; 189 | **357** | 2,315 |
+| *30% of the racks are cut off for 90 s* | | | | | |
+| Stall at the cut: median, s | | 0.51; 0.62 | 1.01; 1.00 | 0.97 | 1.21 |
+| Longest request of each touched volume: p99, s | 1 | 0.68; **90** | 1.3; 1.3 | **5.1** | 11 |
+| The longest of those, s | 2 | **91**; **91** | 1.4; 1.4 | **12** | 44 |
+| Writes to those and the untouched volumes, until healed: p99, ms | 2x fault-free | 78; **671** | 117; 92 | **881** | 2,785 |
+| Untouched p99 in the worst phase | 1.2x | 1.01x; **19x** | 1.4x; 0.4x | **2.1x** | 2.9x |
+| 90% of the volumes have three copies after, s | | 13; 13 | 37; 36 | 20 | 36 |
+| All have, s | 15 | **59**; **18** | 60; 50 | **31** | 97 |
+| Config answers: p99, ms | 200 | 37; 70 | 65; 95 | 184 | 1,501 |
+| *45% of the racks lose power for 20 s* | | | | | |
+| Longest request of each touched volume: p99, s | | 0.42; 0.49 | 1.2; 1.5 | 4.4 | 22 |
+| Untouched p99 in the worst phase | 1.2x | 1.04x; **1.6x** | 0.7x; 1.6x | 0.6x, of 1.8 s | 1.6x |
+| 90% of the volumes have three copies after, s | | 14; 11 | 26; 38 | 18 | 33 |
+| All have, s | 15 | **74**; **78** | 33; 58 | **76** | 157 |
+
+- **Live servers often leave their chains here,** because their machines pause for 100 ms or more. With 60 servers one was out in 50 to 75% of all seconds, and with 0.2.1 in 10 to 48%.
+  That delays the last third copy, and a volume with two copies may have both inside a fault. In the two cuts 16 and 46 more volumes had no reachable copy: those are the requests of 91 s. The others' longest took 0.71 and 3.3 s.
+- In the heal with 19x, the p99 of a bare TCP relay along a write's path rose 19-fold too.
+- Recovery used at most 24% of a budget, and left at least 5.2% free. **The published deadline was missed** after two of the three power losses, and one cut was not observed to its end.
+- **Each run started 19 to 462 new copies,** counting the [moves off slow servers](../../docs/recovery.md#placement) before and after the fault. With 60 servers, recovery copied **1.3 to 1.8 times** the missed blocks.
+- After the power losses, `fsck` found no leaked or damaged block, and three equal replicas of every volume. With 900 servers the drill's `leaks` check failed, because 20 servers left their chains
+  while it listed them.
+
+In the cut, about 2% of the volumes lose all three copies and wait for the heal, and in the power loss 8%. [Rows](../../docs/recovery.md#placement) avoid that for a fault of up to two whole rows.

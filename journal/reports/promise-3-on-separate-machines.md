@@ -29,7 +29,7 @@ whose last three runs mainly measured its starved machines.
 
 ## Results
 
-[performance.md](../../docs/performance.md#mass-faults) has the runs of the final code, and [where-the-time-goes.md](where-the-time-goes.md#commit-f3d7ee41-60-servers-at-the-peak-rate-and-900-at-a-lower-one) their profile.
+[Another entry](figures-of-earlier-releases.md#mass-faults-in-a-full-zone) has the runs of the final code, and [where-the-time-goes.md](where-the-time-goes.md#commit-f3d7ee41-60-servers-at-the-peak-rate-and-900-at-a-lower-one) their profile.
 These are the earlier ones, with 60 servers and one run each. The first two columns shared their machines; the third had quieter ones.
 
 | 90 s cut | 0.2.1 | `722d3f77` | With the faster rejoins, about `f7b9c564` |

@@ -151,7 +151,7 @@ backlog when they were stopped, 24 s after the step began. What saturates is the
 
 ## Commit `f3d7ee41`: 60 servers at the peak rate, and 900 at a lower one
 
-The full zone was not run again; [the reason](promise-3-on-separate-machines.md#does-the-result-hold-with-900-servers) is with the questions. [performance.md](../../docs/performance.md#a-full-zone) describes the two zones, which ran side by side with
+The full zone was not run again; [the reason](promise-3-on-separate-machines.md#does-the-result-hold-with-900-servers) is with the questions. [Another entry](figures-of-earlier-releases.md#a-full-zone) describes the two zones, which ran side by side with
 default settings. This is the 90 s cut on the first set of machines, one run. The limit of a write is the bare relay between machines outside the cut; it was not replayed at a guest's depth.
 
 | Milliseconds: p50, p90, p99 | Measured | Relay | Ratio of the p99 |

@@ -161,6 +161,20 @@ TEST_F(PeerMonitorTest, UnansweredProbeIsRepeated) {
   EXPECT_EQ(transport_.message_count, message_count + 1);
 }
 
+// In a full zone, a server's observers are its 64 neighbors and the threads of the gateways that
+// use its 200 volumes. See journal/bugs/probes-overload-a-slow-host.md.
+TEST_F(PeerMonitorTest, KnownIssueLateServerGetsMoreProbesThanRecords) {
+  constexpr int kObserverCount = 64 + 120;
+  constexpr int kRecordRate = 500;  // Of a server, at 150,000 writes/s in the zone.
+  constexpr Duration kRoundTrip = 50ms;
+  set_tolerance(500ms);
+  transport_.message_count = 0;
+  for (Duration elapsed{}; elapsed < 10s; elapsed += kRoundTrip) {
+    answer_probe(kSuspect, kRoundTrip);
+  }
+  EXPECT_GT(kObserverCount * transport_.message_count / 10, kRecordRate);
+}
+
 TEST_F(PeerMonitorTest, SilentPeerIsProbedForAsLongAsItCountsAsUnreachable) {
   monitor_.watch_peer(kSuspect);
   world_.run_for(5s);

@@ -416,7 +416,6 @@ TEST_P(ReversionRaceTest, ReturningLeaderLosesNoWrite) {
   workload_->wait_until_idle("I/O during a reversion", 60s);
   cluster_->get_network().get_options().maximum_latency = 1ms;
   expect_healing_without_loss();
-  fmt::print("\n");
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, ReversionRaceTest, testing::Range(0, 64));

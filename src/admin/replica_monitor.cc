@@ -17,16 +17,22 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kRaftStatusTimeout = 300ms;  // It delays each poll while a member hangs.
 // One stale answer of a member that was paused must not evict it.
 constexpr int kMinDivergentPollCount = 3;
 // A member that returns gets its entries within a Raft heartbeat of 100 ms.
 constexpr int kMinRejectionPollCount = 5;
+// Of a member that runs without a quorum. The API reports it as "unavailable".
+constexpr const char* kLeaderlessState = "leaderless";
 
 std::string poll_etcd_member(EtcdClient& client, const ConfigReplica& replica) {
   client.select_member(replica.etcd_client_address);
   const Result<EtcdMemberStatus> status = client.get_member_status();
   if (!status || status->leader_id == 0) {
-    return "unavailable";
+    // A member without a leader refuses the client API.
+    client.select_member(replica.etcd_client_address);
+    const Result<RaftStatus> raft = client.get_raft_status(kRaftStatusTimeout);
+    return raft && raft->leader_id == 0 ? kLeaderlessState : "unavailable";
   }
   if (status->member_id == status->leader_id) {
     promote_learners(client);
@@ -144,7 +150,11 @@ void ReplicaMonitor::extend_status(admin::ClusterStatus& status) const {
   const std::lock_guard lock(mutex_);
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const admin::ClusterStatus::Replica& state = states_[index];
-    *status.mutable_config()->add_replicas() = state;
+    const bool is_leaderless = state.etcd_state() == kLeaderlessState;
+    admin::ClusterStatus::Replica& reported = *status.mutable_config()->add_replicas() = state;
+    if (is_leaderless) {
+      reported.set_etcd_state("unavailable");
+    }
     const NodeId id = targets_[index].replica.id;
     const auto add_problem = [&](const std::string& node, const std::string& reason,
                                  bool is_stopped) {
@@ -162,7 +172,9 @@ void ReplicaMonitor::extend_status(admin::ClusterStatus& status) const {
     if (!state.reachable()) {
       add_problem(state.id(), "is unreachable", true);
     }
-    if (state.etcd_state() != "voter") {
+    if (is_leaderless) {
+      add_problem(get_etcd_member_name(id), "runs, but has no leader", false);
+    } else if (state.etcd_state() != "voter") {
       add_problem(get_etcd_member_name(id),
                   fmt::format("is in the state \"{}\"", state.etcd_state()),
                   state.etcd_state() == "unavailable");

@@ -61,7 +61,7 @@ void add_set_command(CLI::App& group, bool is_new) {
   command
       .add_size_option(
           "--quota", [=](std::uint64_t value) { tenant->set_quota_bytes(value); },
-          "Limit on the sum of its volumes' sizes; 0 is unlimited")
+          "Limit on the sum of its volumes' sizes and its snapshots' data; 0 is unlimited")
       ->required(!is_new);
   command.set_action([is_new](const CommandContext& context, admin::Request& request) {
     return set_tenant(context, request, is_new);

@@ -53,8 +53,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"recovery.max_chain_changes", &RecoverySettings::max_chain_changes,
      "Most concurrent changes to chains that have no waiting I/O"},
     {"recovery.chain_changes_per_minute", &RecoverySettings::chain_changes_per_minute,
-     "Such changes for each server of the zone; more in proportion to a backlog of over 9 for "
-     "each"},
+     "Such changes for each server of the zone; more in proportion to a backlog of over 7.5 "
+     "for each"},
     {"recovery.max_neighbors", &RecoverySettings::max_neighbors,
      "Number of servers with which one server should share chains"},
     {"recovery.paused", &RecoverySettings::is_paused, "Stops all copies and scrubs"},

@@ -90,6 +90,12 @@ void add_config_problems(const ZoneView& zone, Problems& problems) {
                      {fmt::format("the last rebuild has suspended {} credentials", count),
                       "catena credential resume --all"}));
     problems.back().action = "First revoke again those that were revoked since the store was saved";
+    if (zone.catalog.get_cluster().has_lost_revocations()) {
+      problems.back().action =
+          "Some may have been revoked since the store was saved. Run `catena credential resume "
+          "IDENTITY` or `catena credential revoke IDENTITY` for each";
+      problems.back().command = "catena credential list";
+    }
   }
   if (zone.catalog.is_commit_stalled()) {
     problems.push_back({.kind = "config_commit_overdue",

@@ -39,6 +39,20 @@ def run_stale(cluster, *arguments):
     return result
 
 
+def test_running_member_without_a_quorum_is_not_reported_as_stopped(cluster):
+    cluster.kill("etcd-1", "etcd-2")
+
+    def list_commands():
+        output = run_program(CATENA, "status", "--json", env=cluster.environment, check=False)
+        return {problem["nodes"][0]: problem["command"]
+                for problem in json.loads(output.stdout or "{}").get("problems", [])
+                if problem["kind"] == "config_replica"}
+
+    wait_until(lambda: list_commands() == {"etcd-1": "systemctl start catena-etcd@1",
+                                           "etcd-2": "systemctl start catena-etcd@2", "etcd-3": ""},
+               "status advises starting only the stopped members")
+
+
 def stop_third_member(cluster):
     cluster.kill("etcd-3")
     wait_until_etcd_states(cluster, ["voter", "voter", "unavailable"])

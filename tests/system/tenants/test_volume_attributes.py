@@ -100,6 +100,8 @@ def test_backup_restores_what_a_rebuild_cannot(cluster):
     assert cluster.run_json("token", "list") == []
     assert [(entry["identity"], entry["state"]) for entry in cluster.run_json("credential", "list")
             ] == [("vm", "suspended")]
+    assert [problem["command"] for problem in cluster.get_status()["problems"]
+            if problem["kind"] == "credentials_suspended"] == ["catena credential list"]
     assert "by its identity" in cluster.run_failing("credential", "resume", "--all")
     cluster.run("credential", "resume", "vm")
     machine = cluster.start_vm("v", "gateway-1", "--tls-dir", key_directory, "--psk-identity", "vm")

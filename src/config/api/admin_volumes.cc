@@ -404,10 +404,10 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
     progress->record_effect(id);
   }
   // A gateway that is cut off gets the read-only flag from the chain.
-  auto is_updated = [&context, &zone,
-                     needs_chain = request.has_read_only() || request.has_size_bytes(),
-                     size_bytes = request.size_bytes(),
-                     start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
+  auto is_updated =
+      [&context, &zone, needs_chain = request.has_read_only() || request.has_size_bytes(),
+       changes_protection = request.has_deletion_protection(), size_bytes = request.size_bytes(),
+       start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
     if (current.record.volume().spec().size_bytes() >= size_bytes &&
         current.record.pending_reconnect_sequence() == 0 && is_delivered(zone.chains, current)) {
       return true;
@@ -415,7 +415,9 @@ Result<AdminOperation> start_volume_update(const AdminContext& context,
     if (zone.get_time() - start_time < kDeliveryTimeout) {
       return false;
     }
-    return needs_chain ? wait_for_chain(context, current, start_time, "updated") : true;
+    return needs_chain || (changes_protection && !has_stored_spec(current))
+               ? wait_for_chain(context, current, start_time, "updated")
+               : true;
   };
   return [warning = describe_size_risk(zone, request.size_bytes()),
           operation = wait_for_volume(zone, progress->get_volume_id(), is_updated)]() mutable {

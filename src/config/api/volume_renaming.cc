@@ -72,14 +72,21 @@ Result<bool> try_renaming(const AdminContext& context, VolumeId id,
   return true;
 }
 
-AdminOperation wait_for_members(const ZoneView& zone, VolumeId id) {
-  return [&zone, id, deadline = zone.get_time() + kMemberTimeout]() -> std::optional<AdminResult> {
+AdminOperation wait_for_members(const AdminContext& context, VolumeId id) {
+  const ZoneView& zone = context.zone;
+  return [&context, &zone, id, start_time = zone.get_time()]() -> std::optional<AdminResult> {
     const VolumeState* volume = zone.find_volume(id);
     if (volume == nullptr || volume->record.volume().is_deleted()) {
       return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
     }
-    if (!is_delivered(zone.chains, *volume) && zone.get_time() < deadline) {
-      return std::nullopt;
+    if (!is_delivered(zone.chains, *volume)) {
+      if (zone.get_time() - start_time < kMemberTimeout) {
+        return std::nullopt;
+      }
+      if (!has_stored_spec(*volume)) {
+        CATENA_RETURN_IF_ERROR(wait_for_chain(context, *volume, start_time, "renamed for good"));
+        return std::nullopt;
+      }
     }
     admin::Response response;
     *response.mutable_volume() = describe_volume(zone, *volume);
@@ -103,7 +110,7 @@ Result<AdminOperation> start_volume_renaming(const AdminContext& context,
                                              const SharedProgress& progress) {
   const ZoneView& zone = context.zone;
   if (progress->has_effect()) {
-    return wait_for_members(zone, progress->get_volume_id());
+    return wait_for_members(context, progress->get_volume_id());
   }
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.new_name()));
   CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a renaming"));
@@ -125,7 +132,7 @@ Result<AdminOperation> start_volume_renaming(const AdminContext& context,
                             try_renaming(context, id, request, guard, start_time));
     if (is_renamed) {
       progress->record_effect(id);
-      delivery = wait_for_members(zone, id);
+      delivery = wait_for_members(context, id);
     }
     return std::nullopt;
   };

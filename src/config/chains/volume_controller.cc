@@ -351,6 +351,12 @@ bool is_delivered(const ChainTable& chains, const VolumeState& volume) {
          });
 }
 
+bool has_stored_spec(const VolumeState& volume) {
+  return std::ranges::any_of(volume.replicas, [&](const ReplicaState& replica) {
+    return replica.record_revision >= volume.record.activation_revision();
+  });
+}
+
 void order_replica_deletion(ChainTable& chains, VolumeState& volume, NodeId server) {
   const proto::Volume& record = volume.record.volume();
   if (!record.is_deleted() && !volume.change) {

@@ -11,6 +11,8 @@ void evaluate_volume(ChainTable& chains, VolumeState& volume);
 
 // Returns whether the last active epoch is committed and every member has the current record.
 bool is_delivered(const ChainTable& chains, const VolumeState& volume);
+// Returns whether some server has stored the current spec, so that a rebuild would restore it.
+bool has_stored_spec(const VolumeState& volume);
 
 // Queues an order to delete the replica on `server`, if I5 allows it.
 void order_replica_deletion(ChainTable& chains, VolumeState& volume, NodeId server);

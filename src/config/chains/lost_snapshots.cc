@@ -43,6 +43,21 @@ bool is_remote_ancestor_lost(const MetadataState& metadata, const proto::VolumeS
   return false;
 }
 
+// Returns the parent of each clone of volume `id` that is not known to be lost.
+std::vector<const proto::VolumeParent*> list_clone_parents(const Catalog& catalog, VolumeId id) {
+  std::vector<const proto::VolumeParent*> parents;
+  const auto& clones = catalog.get_snapshots().get_clones();
+  for (auto key = clones.lower_bound({id, 0, 0}); key != clones.end() && std::get<0>(*key) == id;
+       ++key) {
+    if (const proto::VolumeRecord* clone = catalog.find_volume(std::get<2>(*key));
+        clone != nullptr && !clone->volume().is_deleted() && reads_parent(clone->volume().spec()) &&
+        !is_parent_lost(catalog.committed, clone->volume().spec())) {
+      parents.push_back(&clone->volume().spec().parent());
+    }
+  }
+  return parents;
+}
+
 }  // namespace
 
 void record_snapshots(Catalog& catalog, VolumeId id, const proto::SnapshotTable& table) {
@@ -86,6 +101,47 @@ void record_lost_snapshots(proto::VolumeRecord& record, const proto::LostSnapsho
   auto& indexes = *record.mutable_snapshots()->mutable_indexes();
   indexes.Truncate(indexes.size() - static_cast<int>(lost.count()));
   record.mutable_snapshots()->clear_newest_name();
+}
+
+bool has_unlisted_parent_snapshot(const Catalog& catalog, VolumeId id) {
+  const proto::VolumeRecord* record = catalog.find_volume(id);
+  return record != nullptr &&
+         std::ranges::any_of(list_clone_parents(catalog, id),
+                             [&](const proto::VolumeParent* parent) {
+                               return !std::ranges::binary_search(record->snapshots().indexes(),
+                                                                  parent->snapshot_index());
+                             });
+}
+
+void record_missing_parent_snapshots(Catalog& catalog, VolumeId id,
+                                     const proto::SnapshotTable& table) {
+  const proto::VolumeRecord& record = catalog.get_volume(id);
+  std::optional<proto::SnapshotLoss> bounds;
+  if (record.lost_snapshots().has_bounds()) {
+    bounds = record.lost_snapshots().bounds();
+  }
+  bool has_changed = false;
+  for (const proto::VolumeParent* parent : list_clone_parents(catalog, id)) {
+    proto::SnapshotLoss wider;
+    wider.set_max_snapshot_id(
+        std::max(parent->snapshot_id(), bounds ? bounds->max_snapshot_id() : 0));
+    wider.set_first_lost_index(
+        std::min(parent->snapshot_index(), bounds ? bounds->first_lost_index() : UINT64_MAX));
+    // The bounds must include no snapshot that exists.
+    if (std::ranges::none_of(table.snapshots(), [&](const proto::Snapshot& snapshot) {
+          return snapshot.id() == parent->snapshot_id() ||
+                 is_snapshot_lost(wider, snapshot.id(), snapshot.index());
+        })) {
+      bounds = wider;
+      has_changed = true;
+    }
+  }
+  if (has_changed) {
+    count_probe("config.missing_parent_snapshot_recorded");
+    catalog.change_volume(id, VolumeWrite::kPrompt, [&](proto::VolumeRecord& entry) {
+      *entry.mutable_lost_snapshots()->mutable_bounds() = bounds.value();
+    });
+  }
 }
 
 std::string describe_lost_snapshots(const proto::LostSnapshots& lost) {

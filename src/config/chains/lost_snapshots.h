@@ -23,6 +23,12 @@ proto::LostSnapshots find_lost_snapshots(const Catalog& catalog, const proto::Vo
                                          const Reconciliation& log, LogIndex first_gap_index);
 // Does nothing if `lost` is empty.
 void record_lost_snapshots(proto::VolumeRecord& record, const proto::LostSnapshots& lost);
+// A rebuild forgets the lost snapshots. Returns whether volume `id` has a clone whose snapshot its
+// record neither lists nor knows as lost.
+bool has_unlisted_parent_snapshot(const Catalog& catalog, VolumeId id);
+// Records those of them as lost that `table`, the head's latest, lacks.
+void record_missing_parent_snapshots(Catalog& catalog, VolumeId id,
+                                     const proto::SnapshotTable& table);
 
 // Returns for example "snapshot 'tue' and the 2 before it", or an empty string if there is none.
 std::string describe_lost_snapshots(const proto::LostSnapshots& lost);

@@ -66,6 +66,8 @@ class SnapshotCatalog {
 
   // In snapshot_cleanup.cc.
   void run_cleanups();
+  // Returns whether a rebuild has adopted the chains, and has heard every server.
+  [[nodiscard]] bool is_rebuild_complete() const;
   // Returns false once the volume needs nothing more.
   bool advance_cleanup(VolumeId id, Cleanup& cleanup);
   [[nodiscard]] bool has_removable_snapshot(VolumeId id) const;
@@ -80,6 +82,8 @@ class SnapshotCatalog {
   // Their records lack snapshots, as after a leader of version 0.3.0, until a job reads their
   // tables.
   std::set<VolumeId> unrecorded_volumes_;
+  std::uint64_t checked_rebuild_time_ =
+      0;  // Of the last rebuild whose parents were added to those.
   PeriodicTask cleanup_task_;
   Lifetime lifetime_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "config/chains/chain_members.h"
+#include "config/chains/lost_snapshots.h"
 #include "config/chains/volume_controller.h"
 #include "config/snapshots/snapshot_catalog.h"
 
@@ -25,6 +26,10 @@ bool has_unread_live_layer(const proto::VolumeSpec& spec, const proto::SnapshotS
 
 }  // namespace
 
+bool SnapshotCatalog::is_rebuild_complete() const {
+  return catalog_.get_cluster().rebuild_time() != 0 && !may_have_unknown_clones();
+}
+
 void SnapshotCatalog::run_cleanups() {
   if (catalog_.get_phase() != LeaderPhase::kActive || chains_.get_table().queue.is_backlogged()) {
     return;
@@ -32,9 +37,17 @@ void SnapshotCatalog::run_cleanups() {
   for (const VolumeId id : catalog_.take_cleanup_candidates()) {
     cleanups_.try_emplace(id);
   }
+  if (const auto time = catalog_.get_cluster().rebuild_time();
+      time != checked_rebuild_time_ && is_rebuild_complete()) {
+    checked_rebuild_time_ = time;
+    for (const auto& [parent, snapshot, clone] : catalog_.get_snapshots().get_clones()) {
+      unrecorded_volumes_.insert(parent);
+    }
+  }
   for (int count = 0; count < kMaxTableQueryCount && !unrecorded_volumes_.empty(); ++count) {
     if (const VolumeId id = unrecorded_volumes_.extract(unrecorded_volumes_.begin()).value();
-        has_unrecorded_snapshots(id)) {
+        has_unrecorded_snapshots(id) ||
+        (is_rebuild_complete() && has_unlisted_parent_snapshot(catalog_, id))) {
       cleanups_[id].needs_table = true;
     }
   }
@@ -103,6 +116,9 @@ TableJobs::Planner SnapshotCatalog::make_cleanup_planner(VolumeId id) {
   return [this, id, is_hidden = catalog_.get_volume(id).volume().spec().is_hidden(),
           has_reverted = false](const proto::SnapshotReport& report) mutable -> TableJobs::Plan {
     const auto& snapshots = report.table().snapshots();
+    if (is_rebuild_complete()) {
+      record_missing_parent_snapshots(catalog_, id, report.table());
+    }
     proto::SnapshotRequest request;
     for (const proto::Snapshot& snapshot : snapshots) {
       if ((is_hidden || snapshot.is_hidden()) && is_removable(id, snapshot.id())) {

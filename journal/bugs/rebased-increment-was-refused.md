@@ -10,10 +10,12 @@
 
 **Options.** The file alone cannot tell: `rebase -u -b ''`, which copies nothing, leaves the same header.
 
-**Written zeroes** are allocated, but a rebase copies none, so the first fix missed them. The export now reads the unchanged blocks until it finds data, which is usually in the first one.
+**Cost.** One allocation query for each 2 GiB, until the first unchanged block.
 
-**Cost.** One allocation query for each 2 GiB until then, and the reads. They stop after 1 GiB of zeroes, or a disk that was filled with zeroes would be read whole each night.
+**What remains.** Import still refuses the file if its unchanged blocks are allocated but all zero, or if 0.3.0 wrote it. The message names `qemu-img convert` for that case.
+For a file of 0.3.0 no fix exists: it equals one from `rebase -u`, whose import would give wrong data.
 
-**What remains.** Import refuses such a file beyond that limit, or if 0.3.0 wrote it. For the latter no fix exists: the file equals one from `rebase -u`, whose import would give wrong data. The message names `qemu-img convert`.
+**A fix for the zeroes was undone.** The export read the unchanged blocks until it found data. An independent tester (a model) showed that one lost block, which the base still held, then failed every increment.
+Ignoring that error would not suffice, because the read of a block that only an unreachable former copy may have waits without a limit. A backup that stops is worse than a refusal with a workaround.
 
-**Tests.** `test_rebased_increment_is_refused.py`.
+**Tests.** `test_rebased_increment_is_refused.py`, with the zeroes as an expected failure, and `test_increment_fails_on_unchanged_lost_block.py`.

@@ -21,8 +21,6 @@ constexpr std::uint64_t kMaxReadBytes = 256 * kKiB;
 constexpr std::size_t kMaxReadCount = 128;
 // A longer change may be a trim, whose holes are not worth reading.
 constexpr std::uint64_t kMinMappedBytes = kMiB;
-// Of unchanged zeroes, which are read only to learn whether the increment needs its base.
-constexpr std::uint64_t kMaxCheckedZeroBytes = kGiB;
 
 // A checksum of what an overlay has allocated, from its ranges in ascending order.
 class OverlayChecksum {
@@ -68,7 +66,7 @@ class IncrementalCopy {
 
   Result<std::uint64_t> run(ProgressBar& progress) {
     const std::uint64_t size_bytes = source_.newer.size_bytes();
-    bool is_complete = true;  // Every block so far has changed or is zero.
+    bool is_complete = true;  // Every allocated block so far has changed.
     for (std::uint64_t offset = 0; offset < size_bytes; offset += kWindowBytes) {
       const Interval window{offset, std::min(offset + kWindowBytes, size_bytes)};
       CATENA_ASSIGN_OR_RETURN(const std::vector<Interval> changed,
@@ -76,8 +74,7 @@ class IncrementalCopy {
       if (is_complete) {
         CATENA_ASSIGN_OR_RETURN(const std::vector<Interval> data,
                                 find_clusters(newer_, window, false));
-        CATENA_ASSIGN_OR_RETURN(is_complete,
-                                has_only_zeroes(subtract_ranges(data, changed, window.end)));
+        is_complete = subtract_ranges(data, changed, window.end).empty();
       }
       for (const Interval range : changed) {
         CATENA_RETURN_IF_ERROR(range.end - range.begin < kMinMappedBytes ? queue_reads(range)
@@ -111,29 +108,6 @@ class IncrementalCopy {
       found = {found.begin & ~mask, (found.end + mask) & ~mask};
     }
     return unite_ranges(ranges, {}, source_.newer.size_bytes());
-  }
-
-  // Stops at the first other data, which is usually in the first block. Also returns false once it
-  // has read kMaxCheckedZeroBytes in all.
-  Result<bool> has_only_zeroes(const std::vector<Interval>& ranges) {
-    for (const Interval range : ranges) {
-      for (std::uint64_t offset = range.begin; offset < range.end;) {
-        if (checked_zero_bytes_ >= kMaxCheckedZeroBytes) {
-          return false;
-        }
-        const std::uint64_t length =
-            std::clamp<std::uint64_t>(checked_zero_bytes_, kBlockSize, kMaxReadBytes);
-        const Interval part{offset, std::min(offset + length, range.end)};
-        CATENA_ASSIGN_OR_RETURN(const std::vector<std::string> data,
-                                newer_.read_ranges(std::span(&part, 1)));
-        if (data.front().find_first_not_of('\0') != std::string::npos) {
-          return false;
-        }
-        checked_zero_bytes_ += part.end - part.begin;
-        offset = part.end;
-      }
-    }
-    return true;
   }
 
   // What is a hole in both snapshots needs no entry.
@@ -215,7 +189,6 @@ class IncrementalCopy {
   OverlayChecksum checksum_;
   std::vector<Interval> reads_;
   std::uint64_t read_bytes_ = 0;
-  std::uint64_t checked_zero_bytes_ = 0;
 };
 
 }  // namespace

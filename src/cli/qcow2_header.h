@@ -22,7 +22,7 @@ enum class Qcow2Extension : std::uint32_t {
 struct Qcow2Header {
   static constexpr std::uint32_t kMagic = 0x514649FB;
   static constexpr std::size_t kMaxBackingNameSize = 1023;
-  // The data of kOverlay if the increment holds every nonzero block. Otherwise that is empty.
+  // The data of kOverlay if the increment holds every allocated block. Otherwise that is empty.
   static constexpr std::string_view kCompleteOverlay = "complete";
 
   std::string backing_name;

@@ -30,6 +30,7 @@ def test_increment_that_needed_nothing_of_its_base_is_imported(cluster, work_dir
                 cluster.get_nbd_uri("v@b"))
 
 
+@pytest.mark.open_bug("zeroes")
 @pytest.mark.parametrize("last_character", ["\0", "x"], ids=["zeroes", "control"])
 def test_increment_whose_base_has_only_written_zeroes_is_imported(cluster, work_directory,
                                                                   last_character):
@@ -49,7 +50,7 @@ def test_increment_whose_base_has_only_written_zeroes_is_imported(cluster, work_
         return
     run_program("qemu-img", "rebase", "-b", "", increment)
 
-    cluster.run_command("volume", "import", "restored", increment)
+    assert cluster.try_command("volume", "import", "restored", increment)
 
     run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", cluster.get_nbd_uri("restored"),
                 cluster.get_nbd_uri("v@b"))

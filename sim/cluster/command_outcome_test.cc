@@ -127,5 +127,67 @@ TEST_P(StalledListingTest, FailsWithinTwoSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(Crashes, StalledListingTest, testing::Values(2, 3));
 
+// A config replica queries the table and loses the leadership. Another leader replaces snapshot
+// 'old' with 'new'. The report arrives when the first replica leads again and runs a command.
+class DelayedReportTest : public CommandOutcomeTest {
+ protected:
+  void SetUp() override {
+    // The blocked connection must stay open, to hold the report.
+    cluster_->get_network().get_options().connection_timeout = 10min;
+    first_leader_ = cluster_->get_metadata_cluster().get_leader();
+    // Both queries are then the first of their terms.
+    elect_leader([this](NodeId leader) { return leader == first_leader_; });
+    cluster_->get_network().block_link(chain_[0], first_leader_);
+    submit_admin_request(*cluster_, parse_admin_request("list_snapshots { name: 'v1' }"),
+                         [](const auto&) {});
+    wait_for_report();
+    elect_leader([this](NodeId leader) { return leader != first_leader_; });
+    ASSERT_TRUE(execute_request(kDeletion));
+    ASSERT_TRUE(execute_request(kCreation));
+    elect_leader([this](NodeId leader) { return leader == first_leader_; });
+  }
+
+  void elect_leader(const std::function<bool(NodeId)>& is_expected) {
+    MetadataCluster& metadata = cluster_->get_metadata_cluster();
+    do {
+      metadata.depose_leader();
+      EXPECT_TRUE(world_.run_until([&] { return metadata.get_leader() != NodeId::kNone; }, 10s));
+    } while (!is_expected(metadata.get_leader()));
+    world_.run_for(3s);
+  }
+
+  void wait_for_report() {
+    wait_for_message([this](const Message& message) {
+      return message.type == MessageType::kSnapshotReport && message.receiver == first_leader_;
+    });
+  }
+
+  Result<admin::Response> execute_with_delayed_report(const std::string& text) {
+    std::optional<Result<admin::Response>> response;
+    submit_admin_request(*cluster_, parse_admin_request(text),
+                         [&](const auto& result) { response = result; });
+    wait_for_report();
+    cluster_->get_network().heal();
+    EXPECT_TRUE(world_.run_until([&] { return response.has_value(); }, 60s));
+    return response.value();
+  }
+
+  NodeId first_leader_ = NodeId::kNone;
+};
+
+TEST_F(DelayedReportTest, DeletionThatSucceedsHasDeletedTheSnapshot) {
+  const std::uint64_t id = cluster_->get_monitor().get_model(1).get_snapshots().rbegin()->first;
+  EXPECT_TRUE(execute_with_delayed_report(
+      fmt::format("delete_snapshot {{ name: 'v1' snapshot: 'new' snapshot_id: {} }}", id)));
+  EXPECT_THAT(list_snapshots(), testing::IsEmpty());
+}
+
+TEST_F(DelayedReportTest, DeletedSnapshotIsNotCloned) {
+  const auto response =
+      execute_with_delayed_report("clone_volume { name: 'v1' snapshot: 'old' new_name: 'v2' }");
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kNotFound);
+}
+
 }  // namespace
 }  // namespace catena::sim

@@ -30,7 +30,11 @@ class TableJobs {
   };
 
   TableJobs(EventLoop& loop, Transport& transport, Catalog& catalog, ChainController& chains)
-      : transport_(transport), catalog_(catalog), chains_(chains), timer_(loop) {}
+      : transport_(transport),
+        catalog_(catalog),
+        chains_(chains),
+        next_request_id_(catalog.term << 32U),
+        timer_(loop) {}
 
   // A job that has no other reference is abandoned. A change that it has sent may take effect until
   // the next job has its first report.
@@ -60,7 +64,8 @@ class TableJobs {
   Catalog& catalog_;
   ChainController& chains_;
   std::map<VolumeId, Queue> queues_;
-  std::uint64_t next_request_id_ = 1;
+  // Begins with the term, because a report for an earlier term of this node may still arrive.
+  std::uint64_t next_request_id_;
   Timer timer_;
 };
 

@@ -102,6 +102,7 @@ void InvariantMonitor::handle_delivered_message(const Message& message) {
   } else if (message.type == MessageType::kChangeRequest) {
     if (const auto request = parse_body<proto::ChangeRequest>(message); request.has_prepare()) {
       prepared_epochs_[message.receiver].emplace(request.volume_id(), request.epoch());
+      record_log_source(message.receiver, request.prepare());
     }
   }
 }
@@ -109,10 +110,20 @@ void InvariantMonitor::handle_delivered_message(const Message& message) {
 void InvariantMonitor::record_prepare(NodeId server, const proto::Prepare& prepare) {
   prepared_epochs_[server].emplace(prepare.volume_id(), prepare.epoch());
   volumes_[prepare.volume_id()].replicas[server].is_given_up = false;
+  record_log_source(server, prepare);
   for (const proto::Rollback& rollback : prepare.rollbacks()) {
     if (rollback.epoch() == prepare.epoch() && rollback.salvaged_server() != 0) {
       volumes_[prepare.volume_id()].salvaged_server = NodeId{rollback.salvaged_server()};
     }
+  }
+}
+
+void InvariantMonitor::record_log_source(NodeId server, const proto::Prepare& prepare) {
+  if (ReplicaState& replica = volumes_[prepare.volume_id()].replicas[server];
+      prepare.epoch() > replica.prepared_epoch) {
+    replica.prepared_epoch = prepare.epoch();
+    replica.log_source = NodeId{prepare.source()};
+    replica.is_source_given_up = false;
   }
 }
 
@@ -287,9 +298,12 @@ void InvariantMonitor::handle_metadata_restore(const MetadataBatch& snapshot) {
 
 void InvariantMonitor::give_up_replica(NodeId server, VolumeId volume) {
   for (auto& [id, state] : volumes_) {
-    if (const auto replica = state.replicas.find(server);
-        replica != state.replicas.end() && (volume == 0 || volume == id)) {
-      replica->second.is_given_up = true;
+    if (volume != 0 && volume != id) {
+      continue;
+    }
+    for (auto& [holder, replica] : state.replicas) {
+      replica.is_given_up |= holder == server;
+      replica.is_source_given_up |= replica.log_source == server;
     }
   }
 }
@@ -345,7 +359,10 @@ void InvariantMonitor::check_possible_loss(const proto::Volume& volume) {
   const proto::DataLoss& loss = volume.possible_loss();
   if (loss.epoch() > state.possible_loss_epoch) {
     state.possible_loss_epoch = loss.epoch();
-    require(state.replicas[NodeId{loss.server()}].is_given_up,
+    // An abandoned change leaves the uncommitted records of its source on the joining servers.
+    const ReplicaState& replica = state.replicas[NodeId{loss.server()}];
+    require(replica.is_given_up ||
+                (replica.is_source_given_up && !state.activations.contains(replica.prepared_epoch)),
             "volume={} reports a possible loss on {}, whose replica was not given up",
             volume.spec().id(), NodeId{loss.server()});
   }

@@ -42,7 +42,8 @@ class InvariantMonitor {
   // then be reused, and a replica may be emptied beside a full member or in a salvage.
   void discard_history(VolumeId volume);
   // A restarted chain may continue without `server`, until that next prepares an epoch of it. Only
-  // such a replica may then return with a possible loss. A `volume` of 0 selects all.
+  // such a replica, or one that has copied its log in an abandoned change, may then return with a
+  // possible loss. A `volume` of 0 selects all.
   void give_up_replica(NodeId server, VolumeId volume = 0);
   // Lets a forced rebuild commit an earlier epoch of `volume`, whose history must still survive.
   void allow_outdated_record(VolumeId volume) { volumes_[volume].may_have_outdated_record = true; }
@@ -89,6 +90,10 @@ class InvariantMonitor {
     Epoch last_full_epoch = 0;  // The highest prepared epoch that it reported without gaps.
     bool has_delete_order = false;
     bool is_given_up = false;
+    // The epoch and the source of the last Prepare that it has received.
+    Epoch prepared_epoch = 0;
+    NodeId log_source = NodeId::kNone;
+    bool is_source_given_up = false;  // Since that Prepare.
   };
   struct VolumeState {
     std::map<Epoch, ServerSet> activations;
@@ -121,6 +126,7 @@ class InvariantMonitor {
   void check_prepared(NodeId server, VolumeId volume, Epoch epoch);
   void check_delete_orders(const proto::Volume& volume);
   void record_status(NodeId server, const proto::ReplicaStatus& status);
+  void record_log_source(NodeId server, const proto::Prepare& prepare);
   void record_change_request(NodeId head, const proto::ChangeRequest& request);
   void record_full_epoch(NodeId server, VolumeId volume, Epoch epoch);
   void check_possible_loss(const proto::Volume& volume);

@@ -318,6 +318,39 @@ TEST_F(UncommittedWriteTest, SalvageOfTheReplicaRestoresTheWrite) {
   check_healing();
 }
 
+// A joining server copies the head's uncommitted write in a change that is never activated, and the
+// head then loses its disk. The restarted members cannot prove that the write was unacknowledged.
+TEST_F(RollbackTest, JoiningServerWithTheUncommittedWriteOfALostHeadIsReported) {
+  const std::vector<NodeId> chain = start_with_volume();
+  complete_write(kFirstBlock);
+  world_.run_for(3s);
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  get_guest().write(kFirstBlock);
+  NodeId joining_server = NodeId::kNone;
+  wait_for_message([&](const Message& message) {
+    joining_server = message.sender;
+    return message.type == MessageType::kServerReports && message.sender != chain[0] &&
+           !parse_body<proto::ServerReports>(message).prepares().empty();
+  });
+  stop_config_service();
+  stop_servers();
+  cluster_->stop_node(kFirstGateway, StopMode::kPowerLoss);
+  cluster_->erase_disk(chain[0]);
+  start_config_service();
+  start_servers_except(joining_server);
+  ASSERT_TRUE(world_.run_until([this] { return get_record().rollbacks_size() == 1; }, 1h));
+  cluster_->start_node(joining_server);
+  ASSERT_TRUE(world_.run_until([this] { return get_record().has_possible_loss(); }, 1h));
+  EXPECT_EQ(NodeId{get_record().possible_loss().server()}, joining_server);
+  EXPECT_FALSE(get_record().has_data_loss());
+  world_.run_for(20min);
+  EXPECT_EQ(cluster_->get_node(joining_server).store->count_uncommitted_blocks(1), 1);
+
+  cluster_->start_node(kFirstGateway);
+  check_healing();
+}
+
 TEST_F(RollbackTest, SalvageWaitsForAHolderWhoseDiskHasFailed) {
   const std::vector<NodeId> chain = start_with_volume();
   cluster_->stop_node(chain[0], StopMode::kCrash);

@@ -32,15 +32,25 @@ std::vector<const Node*> list_usable_servers(Cluster& cluster, const proto::Volu
   return nodes;
 }
 
+// An idle member holds one block of credit for its next write. That counts against the reserve if
+// the member is temporary, or the write may store a block that it has yet to copy.
+bool has_reserved_block(Cluster& cluster, const Node& node, const proto::Volume& volume) {
+  const proto::Member* member = config::find_member(volume, node.id);
+  if (member == nullptr || member->is_full()) {
+    return false;
+  }
+  const VolumeId id = volume.spec().id();
+  return member->is_temporary() ||
+         node.store->get_used_blocks(id) < cluster.get_monitor().get_model(id).count_used_blocks();
+}
+
 // Returns the blocks that `node` can allocate for `volume` above the reserve, which may be
 // negative.
 std::int64_t count_free_blocks(Cluster& cluster, const Node& node, VolumeId volume) {
   const SpaceUsage usage = node.store->get_space_usage();
   std::uint64_t taken_blocks = usage.used_blocks + usage.uncommitted_blocks;
-  // Each idle temporary member has reserved one block for its next write.
   for (const auto& [id, record] : cluster.get_metadata().get_volumes()) {
-    const proto::Member* member = config::find_member(record.volume(), node.id);
-    taken_blocks += id != volume && member != nullptr && member->is_temporary() ? 1 : 0;
+    taken_blocks += id != volume && has_reserved_block(cluster, node, record.volume()) ? 1 : 0;
   }
   return static_cast<std::int64_t>((usage.capacity_blocks * (100 - kSpaceReservePercent) / 100) -
                                    taken_blocks);

@@ -1,6 +1,7 @@
 // Writes whose only possible second member is a few blocks above the space reserve.
 
 #include "sim/cluster/scenario_fixture.h"
+#include "sim/cluster/space_oracle.h"
 
 namespace catena::sim {
 namespace {
@@ -65,6 +66,38 @@ TEST_F(SpaceReserveTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVol
   get_guest(1).write(kEightBlocks);
   workload_->wait_until_idle("write to the second volume", 60s);
   EXPECT_EQ(get_guest(1).get_last_status(), IoStatus::kOk);
+}
+
+// The block is for that member's own next write, so the space oracle must not count it as free.
+TEST_F(SpaceReserveTest, IdlePartialMemberHoldsOneBlockAboveTheReserve) {
+  constexpr std::uint64_t kCapacityBlocks = 200;
+  start_cluster({.server_count = 3, .rack_count = 3, .server_bandwidth = 32 * kKiB});
+  fill_volume(kVolumeBlocks);
+  workload_->create_volume(2 * kCapacityBlocks, {kFirstGateway}, {});
+  workload_->wait_until_idle("volume creation");
+  get_guest(1).write({0, 2 * kCapacityBlocks * kSectorsPerBlock});
+  workload_->wait_until_idle("prefill");
+  world_.run_for(2s);
+  const std::vector<NodeId> chain = get_chain();
+  decommission_server(*cluster_, chain[1]);
+  decommission_server(*cluster_, chain[2]);
+  cluster_->add_servers(1, kCapacityBlocks);  // Only the first volume fits.
+  const NodeId server = wait_for_copy(1);
+  execute_admin_request(*cluster_, parse_admin_request("pause_recovery {}")).value();
+  world_.run_for(5s);
+
+  bool is_blocked = false;
+  for (std::uint64_t block = 0; !is_blocked; ++block) {
+    get_guest(1).write({block * kSectorsPerBlock, (block + 1) * kSectorsPerBlock});
+    is_blocked = !world_.run_until([&] { return get_guest(1).is_idle(); }, 60s);
+  }
+  EXPECT_TRUE(is_blocked_by_space_reserve(*cluster_, *workload_));
+  EXPECT_EQ(cluster_->get_node(server).store->get_space_usage().used_blocks,
+            (kCapacityBlocks * 95 / 100) - 1);
+  get_guest(0).write({(kVolumeBlocks - 1) * kSectorsPerBlock, kVolumeBlocks * kSectorsPerBlock});
+  EXPECT_TRUE(world_.run_until([&] { return get_guest(0).is_idle(); }, 1s));
+  cluster_->add_servers(1, kCapacityBlocks);
+  workload_->wait_until_idle("write with more capacity");
 }
 
 // A replica whose backfill is paused joins a server that has space for it, and a volume that is

@@ -15,6 +15,7 @@
 
 **The volume itself still waits,** if a client starts after the closure. No fix is safe: the deletion may have been committed, and members that open again after a timeout acknowledge writes
 that it then destroys (`CLOSURE_TIMES_OUT` in `spec/deletion.pml`). The volume had no client, and the operator had asked for its deletion.
+`KnownIssueNewClientWaitsForAConfigOutageThatBeganDuringADeletion` asserts the wait.
 
 Opening the members in the same epoch was rejected. They would have to lower their sealed epoch, which is what stops an abandoned delegated change.
 

@@ -10,4 +10,4 @@
 
 **Limit.** A new leader has no report of a gateway that was down before its election, and so calls it critical again. Committing the client count would cost etcd a write for each first and last client.
 
-**Test.** `test_idle_gateway_is_reported_as_stalling_guests.py`.
+**Test.** `test_idle_gateway_is_reported_as_stalling_guests.py`, with the limit as an expected failure.

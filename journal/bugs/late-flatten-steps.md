@@ -19,7 +19,7 @@ A step now takes at most a sixteenth of the free space, and its repetition has a
 An expiry in the step was the other option, but the nodes share no clock.
 
 **Cost.** A probe for each batch, in parallel with its lookup. Members and gateways of 0.3.0 ignore the flag, so during an upgrade only the leader's floor of 8% applies, as in 0.3.0.
-A step that is already on its way still runs after `recovery pause`: at most 4 MiB for each clone.
+A step that is already on its way still runs after `recovery pause`: at most 4 MiB for each clone (`KnownIssueStepThatAPausedGatewayHasReceivedRunsAfterAPauseOfRecovery`).
 
 **Tests.** `StepsThatAPausedGatewayRunsLateLeaveTheReserve` and `MemberRefusesTheFillsOfAFlatteningButNotThoseOfAGuest`.
 

@@ -33,6 +33,7 @@ a forced rebuild (`test_disk_replacement_after_forced_rebuild.py`). Release 0.3.
 volume from before the rebuild keeps its name and space. Two missed servers that get new disks need a second rebuild.
 
 **What remains.** The blank member of the latest chain may have been commanded by the lost store's leader, with no record naming its former disk. Nothing then tells it from a server that never held the volume.
+`test_volume_waits_for_the_missed_member_beside_a_disk_that_has_registered` is its expected failure: the volume serves the older block.
 
 **Tests.** `MissedChainTest`, `UnfinishedCreationOfARestoredStoreIsNotPlacedAnew`, and in `tests/system/rebuild/`: `test_new_leader_forgets_missed_chain.py`,
 `test_election_after_forced_rebuild_deletes_parent.py`, `test_deletion_after_forced_rebuild_destroys_clone.py`, `test_forced_rebuild_recreates_volume.py`,

@@ -18,4 +18,4 @@ For a file of 0.3.0 no fix exists: it equals one from `rebase -u`, whose import 
 **A fix for the zeroes was undone.** The export read the unchanged blocks until it found data. An independent tester (a model) showed that one lost block, which the base still held, then failed every increment.
 Ignoring that error would not suffice, because the read of a block that only an unreachable former copy may have waits without a limit. A backup that stops is worse than a refusal with a workaround.
 
-**Tests.** `test_rebased_increment_is_refused.py`, with the zeroes as an expected failure, and `test_increment_fails_on_unchanged_lost_block.py`.
+**Tests.** `test_rebased_increment_is_refused.py`, with the zeroes and the file of 0.3.0 as expected failures, and `test_increment_fails_on_unchanged_lost_block.py`.

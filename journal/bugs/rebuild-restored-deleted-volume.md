@@ -18,7 +18,8 @@ Deleting by that inference was rejected, because [it has destroyed live volumes]
 A deletion that reached none of the volume's servers existed only in the lost store. Three other servers now record it among the missed ones
 (`RebuildTest.VolumeThatWasDeletedWhileAllItsServersWereDownStaysDeleted`).
 
-**Later.** A removed server may return when these lists have forgotten the deletion, which [ranges of ids](deleted-volume-on-a-removed-server.md) now cover. A deletion while no server is reachable is still lost with etcd.
+**Later.** A removed server may return when these lists have forgotten the deletion, which [ranges of ids](deleted-volume-on-a-removed-server.md) now cover. A deletion while no server is reachable is still lost with etcd
+(`KnownIssueVolumeThatWasDeletedWhileNoServerRanIsListedAgain`).
 
 **Tests.** `tests/system/metadata/test_rebuild_restores_deleted_volume.py` and
 `RebuildTest.LaterDeletionsDoNotDisplaceOneThatAServerHasMissed`.

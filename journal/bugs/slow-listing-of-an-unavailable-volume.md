@@ -11,4 +11,4 @@ The nightly backup would then fail where it now succeeds late. So a listing stil
 
 **Cost.** The commands that begin with a listing, such as `snapshot export`, also give up on an unavailable volume after 1.5 s.
 
-**Test.** `StalledListingTest` in `sim/cluster/command_outcome_test.cc`.
+**Test.** `StalledListingTest` in `sim/cluster/command_outcome_test.cc`. `sim/cluster/known_issues_test.cc` asserts the waits that remain: that listing, and a resize or a snapshot's creation without a working chain.

@@ -142,6 +142,22 @@ TEST_F(ClientGuardTest, NextLeaderOpensTheVolumeOfADeletionThatHasNotCommitted) 
   EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
 }
 
+// The members cannot know whether the deletion has been committed.
+TEST_F(ClientGuardTest, KnownIssueNewClientWaitsForAConfigOutageThatBeganDuringADeletion) {
+  submit_deletion();
+  wait_for_seals();
+  wait_for_reports();
+  stop_config_service();
+  const std::uint64_t success_count = get_guest().get_success_count();
+  get_guest().restart();
+  get_guest().queue_operations(1);
+  world_.run_for(1min);
+  EXPECT_EQ(get_guest().get_success_count(), success_count);
+  start_config_service();
+  EXPECT_TRUE(
+      world_.run_until([&] { return get_guest().get_success_count() > success_count; }, 1min));
+}
+
 TEST_F(ClientGuardTest, NextLeaderOpensAnIdleVolumeBeforeAnotherOutage) {
   const Node& leader = cluster_->get_node(cluster_->get_metadata_cluster().get_leader());
   leader.process->get_loop().defer([&] {  // Nothing repeats this attempt.

@@ -137,6 +137,25 @@ TEST_F(FlatteningTest, StepsThatAPausedGatewayRunsLateLeaveTheReserve) {
   EXPECT_GE(free_fraction, 0.05);
 }
 
+TEST_F(FlatteningTest, KnownIssueStepThatAPausedGatewayHasReceivedRunsAfterAPauseOfRecovery) {
+  const auto get_used_bytes = [this] { return get_cluster_status(*cluster_).space().used_bytes(); };
+  start_with_clone();
+  ASSERT_EQ(execute_request("pause_recovery {}"), "");
+  start_flattening("clone");
+  world_.run_for(3s);
+  for (const NodeId gateway : cluster_->list_nodes(Role::kGateway)) {
+    cluster_->get_node(gateway).process->get_loop().pause(10s);
+  }
+  ASSERT_EQ(execute_request("resume_recovery {}"), "");
+  world_.run_for(2s);
+  ASSERT_EQ(execute_request("pause_recovery {}"), "");
+  world_.run_for(5s);
+  constexpr std::uint64_t kImageBytes = kCopyCount * kImageBlocks * kBlockSize;
+  ASSERT_EQ(get_used_bytes(), kImageBytes);
+  world_.run_for(20s);
+  EXPECT_GT(get_used_bytes(), kImageBytes);
+}
+
 TEST_F(FlatteningTest, FlatteningFitsTheBudgetOfAHostWithSeveralServers) {
   start_with_clone(
       {.server_count = 6, .rack_count = 1, .servers_per_host = 6, .zone_bandwidth = kGiB});

@@ -763,7 +763,23 @@ TEST_F(RebuildTest, VolumeThatWasDeletedWhileAllItsServersWereDownStaysDeleted) 
   EXPECT_FALSE(has_volume("v1"));
 }
 
-// Asserts that a known issue still occurs. See journal/bugs/rebuild-restored-deleted-volume.md.
+// Only the lost store had the deletion. See journal/bugs/rebuild-restored-deleted-volume.md.
+TEST_F(RebuildTest, KnownIssueVolumeThatWasDeletedWhileNoServerRanIsListedAgain) {
+  start_with_volume(kSixServers);
+  get_guest().exit();
+  world_.run_for(3s);
+  stop_servers();
+  world_.run_for(3s);
+  ASSERT_TRUE(execute_request("delete_volume { name: 'v1' force: true }"));
+  ASSERT_FALSE(has_volume("v1"));
+  restore_store({});
+  start_servers();
+  world_.run_for(5s);
+
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_TRUE(has_volume("v1"));
+}
+
 TEST_F(RebuildTest, VolumeThatOnlyARemovedServerHoldsWaitsForTheOperator) {
   const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
   stop_nodes({old_chain[0]});

@@ -2,7 +2,8 @@
 import pytest
 
 from cluster import GIB, MIB, run_program
-from harness import BLOCK_SIZE, make_block
+from harness import (BLOCK_SIZE, CATENA_0_3_0_BINARY, CATENA_BINARY, convert_setup_errors,
+                     make_block, require_condition)
 
 
 def write_snapshot(cluster, snapshot, offsets):
@@ -28,6 +29,30 @@ def test_increment_that_needed_nothing_of_its_base_is_imported(cluster, work_dir
 
     run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", cluster.get_nbd_uri("restored"),
                 cluster.get_nbd_uri("v@b"))
+
+
+@pytest.mark.open_bug("empty_base")
+@pytest.mark.parametrize("base_offsets", [[], [MIB]], ids=["empty_base", "control"])
+def test_rebased_increment_of_version_0_3_0_is_imported(start_cluster, work_directory,
+                                                        base_offsets):
+    """If the rebase copies nothing, the file equals the result of `qemu-img rebase -u`."""
+    increment = work_directory / "b.qcow2"
+    with convert_setup_errors():
+        cluster = start_cluster(binary=CATENA_0_3_0_BINARY)
+        cluster.create_volume("v", "4M")
+        write_snapshot(cluster, "a", base_offsets)
+        write_snapshot(cluster, "b", [0])
+        cluster.run_command("snapshot", "export", "v@a", work_directory / "a.qcow2")
+        cluster.run_command("snapshot", "export", "v@b", increment, "--since", "a",
+                            "--backing", "a.qcow2")
+        run_program("qemu-img", "rebase", "-b", "", increment)
+        cluster.restart_with_binary(CATENA_BINARY)
+
+    result = cluster.run_process("volume", "import", "restored", increment)
+
+    require_condition(result.returncode == 0 or "holds only the changes" in result.stderr,
+                      f"result={result}")
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.open_bug("zeroes")

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from harness import require_condition
+from harness import HEAL_TIMEOUT, require_condition, wait_until
 from metadata_support import get_status
 
 UNREACHABLE_SECONDS = 8
@@ -19,3 +19,23 @@ def test_level_is_critical_only_if_a_guest_waits(cluster, has_client):
 
     summary = get_status(cluster)["summary"]
     assert (summary["level"] == "critical") == has_client, summary
+
+
+@pytest.mark.open_bug
+def test_gateway_without_clients_is_not_critical_after_an_election(cluster):
+    """Only the leader that was in office at the shutdown has the gateway's last report."""
+    require_condition(cluster.wait_for_health(), "not healthy before the shutdown")
+    cluster.stop("gateway-2")
+    replicas = cluster.get_node_ids("config")
+    cluster.kill(*replicas)
+    cluster.start(*replicas)
+    problems = []
+
+    def find_problems():
+        problems.extend(problem for problem in (get_status(cluster) or {}).get("problems", [])
+                        if problem["kind"] == "gateway_unreachable"
+                        and "gateway-2" in problem["reason"])
+        return problems
+
+    require_condition(wait_until(find_problems, HEAL_TIMEOUT), "gateway-2 is not reported")
+    assert problems[0]["severity"] != "critical", problems

@@ -10,7 +10,8 @@ import pytest
 
 from disk_support import GATEWAYS
 from harness import CONFIG_NODES, HEAL_TIMEOUT, make_block, require_condition, wait_until
-from metadata_support import rebuild_metadata_store, replace_metadata_store, require_server_count
+from metadata_support import (rebuild_metadata_store, replace_metadata_store, require_server_count,
+                              wait_for_stamps)
 from volume_support import get_data_loss, read_first_character
 
 
@@ -52,3 +53,33 @@ def test_volume_waits_for_the_missed_member(start_cluster, is_disk_lost, is_rest
     assert early_character in ("B", None) and final_character == "B", (
         f"{early_character=} {final_character=} data_loss={get_data_loss(cluster, 'v')!r}")
     assert bool(get_data_loss(cluster, "v")) == needs_confirmation
+
+
+@pytest.mark.open_bug
+def test_volume_waits_for_the_missed_member_beside_a_disk_that_has_registered(start_cluster):
+    """The new disk registers before the store is lost, so nothing shows that it is blank."""
+    cluster = start_cluster(server_count=5, settings=["recovery.rebalance=false"])
+    cluster.run_command("volume", "create", "v", "--size", "1M")
+    client = cluster.connect_client("v")
+    client.write_data(make_block("A"), 0)
+    require_condition(cluster.wait_for_health(), "not healthy after the first write")
+    survivor, *former_members = cluster.get_chain("v")
+    cluster.pause(*former_members)
+    client.write_data(make_block("A"), 1)  # The paused members may still receive this one.
+    client.write_data(make_block("B"), 0)
+    client.close_connection()
+    (temporary_member,) = set(cluster.get_chain("v")) - {survivor}
+
+    cluster.kill(survivor, temporary_member, *GATEWAYS)
+    shutil.rmtree(cluster.get_store_path(temporary_member).parent)
+    cluster.start(temporary_member)
+    require_server_count(cluster, 2)
+    wait_for_stamps(cluster)
+    cluster.kill(*CONFIG_NODES)
+    cluster.resume(*former_members)
+    replace_metadata_store(cluster, is_restored=False)
+    cluster.start(*GATEWAYS)
+    require_server_count(cluster, 4)
+    rebuild_metadata_store(cluster, "--force")
+
+    assert read_first_character(cluster, "v", HEAL_TIMEOUT) in ("B", None)

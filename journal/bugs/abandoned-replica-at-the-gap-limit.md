@@ -11,7 +11,9 @@ replica gets a backfill only if it is a member or retained, and is deleted only 
 **Fix.** It may be a temporary member unless a reachable member has a later index, because only then does the prepare need another gap.
 A new copy still avoids it.
 
-**What remains.** An unrecorded replica that is at the limit and behind still waits for a second copy. With the real limit that takes 64 gaps on
-a replica that the record does not list. No seed has shown it.
+**One that is behind** still kept its server out, which a scripted case then showed. It is now backfilled like a retained one, while the volume has one copy and either no second member or no server for a new copy.
+Deleting it instead would break the rule that a replica is deleted only beside two copies.
 
-**Test.** `ReplicaOfAnAbandonedChangeAtTheGapLimitJoinsIfItNeedsNoFurtherGap` in `sim/cluster/replica_limits_test.cc`.
+**Cost.** Writes wait until one of its gaps is closed, under the budget. If that is its first gap, this is a copy of the volume.
+
+**Tests.** `AbandonedReplicaTest` in `sim/cluster/replica_limits_test.cc`.

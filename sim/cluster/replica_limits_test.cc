@@ -90,26 +90,49 @@ TEST_F(RepairTest, MemberOnAnOldDiskAtTheGapLimitCatchesUpDuringTheChange) {
   workload_->wait_until_idle("write");
 }
 
-TEST_F(RepairTest, ReplicaOfAnAbandonedChangeAtTheGapLimitJoinsIfItNeedsNoFurtherGap) {
-  const std::vector<NodeId> chain = start_with_volume({.limits = {.max_gap_count = 1}});
-  cluster_->stop_node(chain[1], StopMode::kCrash);
-  cluster_->stop_node(chain[2], StopMode::kCrash);
-  get_guest().write(get_sectors(1));
-  NodeId spare = NodeId::kNone;
-  wait_for_message([&](const Message& message) {
-    spare = message.sender;
-    return message.type == MessageType::kLogRequest;
-  });
-  for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
-    cluster_->get_network().block_link(spare, node);
+// The spare server is down, and has a replica with one gap that the record does not list.
+class AbandonedReplicaTest : public RepairTest {
+ protected:
+  void SetUp() override {
+    chain_ = start_with_volume({.limits = {.max_gap_count = 1}});
+    cluster_->stop_node(chain_[1], StopMode::kCrash);
+    cluster_->stop_node(chain_[2], StopMode::kCrash);
+    get_guest().write(get_sectors(1));
+    wait_for_message([&](const Message& message) {
+      spare_ = message.sender;
+      return message.type == MessageType::kLogRequest;
+    });
+    for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
+      cluster_->get_network().block_link(spare_, node);
+    }
+    world_.run_for(100ms);  // It prepares the epoch, but the leader does not learn that.
+    cluster_->stop_node(spare_, StopMode::kPowerLoss);
+    world_.run_for(10s);
+    ASSERT_EQ(get_chain(), chain_);
+    cluster_->get_network().heal();
   }
-  world_.run_for(100ms);  // It prepares the epoch, but the leader does not learn that.
-  cluster_->stop_node(spare, StopMode::kPowerLoss);
-  world_.run_for(10s);
-  ASSERT_EQ(get_chain(), chain);
-  cluster_->get_network().heal();
-  cluster_->start_node(spare);
+
+  std::vector<NodeId> chain_;
+  NodeId spare_ = NodeId::kNone;
+};
+
+TEST_F(AbandonedReplicaTest, JoinsAtTheGapLimitIfItNeedsNoFurtherGap) {
+  cluster_->start_node(spare_);
   workload_->wait_until_idle("write");
+}
+
+TEST_F(AbandonedReplicaTest, CatchesUpAndJoinsIfItIsBehind) {
+  cluster_->start_node(chain_[1]);
+  workload_->wait_until_idle("write");
+  complete_write(get_sectors(2));
+  complete_write(get_sectors(3));
+  cluster_->stop_node(chain_[1], StopMode::kCrash);
+  world_.run_for(5s);
+  cluster_->start_node(spare_);
+  complete_write(get_sectors(4));
+  EXPECT_TRUE(is_member(spare_));
+  start_servers();
+  check_healing();
 }
 
 class MergeLimitTest : public RepairTest {

@@ -423,10 +423,21 @@ ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
 }
 
 ReplicaList find_backfills_at_gap_limit(const Zone& zone, const Volume& volume) {
+  const auto is_needed = [&](const Replica& replica) {
+    // It can be deleted only beside two copies, so until then it keeps its server from joining.
+    if (replica.role == ReplicaRole::kUnrecorded) {
+      return volume.copy_count == 1 && zone.is_present(replica) &&
+             zone.now >= replica.exclusion_end && !volume.is_preserved(replica) &&
+             (volume.is_new_copy_blocked ||
+              std::ranges::count_if(volume.replicas, [&](const Replica& other) {
+                return other.is_member() && zone.is_present(other);
+              }) == 1);
+    }
+    return (replica.is_member() ? zone.is_present(replica) : is_available_holder(zone, replica)) &&
+           volume.copy_count < (replica.is_temporary ? kMinMemberCount : kCopyCount);
+  };
   return select_replicas(volume, [&](const Replica& replica) {
-    return zone.is_at_gap_limit(volume, replica) &&
-           (replica.is_member() ? zone.is_present(replica) : is_available_holder(zone, replica)) &&
-           volume.copy_count < (replica.is_temporary ? kMinMemberCount : kCopyCount) &&
+    return zone.is_at_gap_limit(volume, replica) && is_needed(replica) &&
            !find_backfill_sources(zone, volume, replica).empty();
   });
 }

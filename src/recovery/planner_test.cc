@@ -166,7 +166,7 @@ TEST_F(PlannerTest, KnownIssueTransfersWithoutAGrantCanExceedTheSmallestZoneBudg
   EXPECT_GT(5 * scheduler_.get_ungranted_bandwidth(), 32 * kKiB);
 }
 
-TEST_F(PlannerTest, KnownIssueUnrecordedReplicaAtTheGapLimitKeepsTheOnlySpareServerOut) {
+TEST_F(PlannerTest, UnrecordedReplicaAtTheGapLimitOnTheOnlySpareServerIsBackfilled) {
   scheduler_.set_settings({.limits = {.max_gap_count = 1}});
   add_member(1);
   proto::ReplicaStatus status = make_status(kEpoch);
@@ -178,7 +178,8 @@ TEST_F(PlannerTest, KnownIssueUnrecordedReplicaAtTheGapLimitKeepsTheOnlySpareSer
   }
   const RecoveryDecisions decisions = schedule();
   EXPECT_THAT(decisions.chain_requests, IsEmpty());
-  EXPECT_THAT(decisions.grants, IsEmpty());
+  ASSERT_EQ(decisions.grants.size(), 1);
+  EXPECT_EQ(NodeId{decisions.grants.front().destination()}, get_node(2));
   EXPECT_THAT(decisions.deletions, IsEmpty());
   EXPECT_FALSE(scheduler_.plan_urgent_chain(kVolume, std::vector{get_node(1)}));
 }

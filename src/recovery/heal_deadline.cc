@@ -21,6 +21,22 @@ constexpr Duration kSettleDelay = 1s;
 constexpr Duration kMaxSettleDelay = 5s;
 constexpr Duration kHoldDownEstimateInterval = 5s;
 constexpr std::size_t kVolumesPerUpdate = 2000;
+constexpr Duration kMaxUncountedTime = 5s;     // For the tombstones of one copy.
+constexpr std::uint64_t kTombstoneBytes = 32;  // In a block reply.
+
+// Returns a bound on the tombstones that `destination`, which is null for a new copy, has to
+// receive. They are no used space, and those above a snapshot or a parent are never joined. Each is
+// left by a record that it has missed, and takes a block of one layer.
+std::uint64_t estimate_tombstone_bytes(const Volume& volume, const Replica* destination) {
+  const Replica& newest = *std::ranges::max_element(volume.replicas, {}, &Replica::commit_index);
+  const std::uint64_t layer_count = newest.snapshot_count + (volume.has_parent ? 1 : 0);
+  std::uint64_t record_count = newest.commit_index;
+  if (destination != nullptr) {
+    record_count = destination->gaps.count_values() +
+                   (volume.is_active(*destination) ? 0 : record_count - destination->commit_index);
+  }
+  return kTombstoneBytes * std::min(record_count, layer_count * (volume.size_bytes / kBlockSize));
+}
 
 }  // namespace
 
@@ -79,6 +95,20 @@ void HealDeadline::count_postponed_work() {
   }
 }
 
+void HealDeadline::check_targets(const Volume& volume, const ReplicaList& destinations) {
+  if (!volume.is_unsettled || !deadline_ || estimate_ ||
+      zone_.now > estimate_time_ + kFixedAllowance) {
+    return;
+  }
+  const auto counted = tombstone_bytes_.find(volume.id);
+  const std::uint64_t max_bytes = (counted == tombstone_bytes_.end() ? 0 : counted->second) +
+                                  (get_smallest_budget(zone_.settings) * (kMaxUncountedTime / 1s));
+  is_outdated_ |= std::ranges::any_of(destinations, [&](const Replica* destination) {
+    return volume.is_active(*destination) && !volume.is_full(*destination) &&
+           !awaits_operator(volume.id) && estimate_tombstone_bytes(volume, destination) > max_bytes;
+  });
+}
+
 void HealDeadline::update() {
   if (topology_version_ != zone_.get_topology_version()) {
     topology_version_ = zone_.get_topology_version();
@@ -123,6 +153,7 @@ void HealDeadline::update() {
         estimate_->largest_copy_bytes / static_cast<double>(get_smallest_budget(zone_.settings));
     const double change_seconds =
         static_cast<double>(estimate_->change_count) / ChangeWindow::get_required_rate(zone_);
+    tombstone_bytes_ = std::move(estimate_->tombstone_bytes);
     maintenance_volumes_ = std::move(estimate_->maintenance_volumes);
     count_postponed_work();
     transfer_seconds_ = get_budget_seconds(*estimate_) + largest_copy_seconds;
@@ -135,7 +166,7 @@ void HealDeadline::update() {
 }
 
 void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
-  if (volume.epoch == 0 || awaits_operator(volume.id)) {
+  if (volume.epoch == 0 || volume.replicas.empty() || awaits_operator(volume.id)) {
     return;
   }
   const VolumePlan plan = plan_volume(zone_, volume);
@@ -157,14 +188,21 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
       }
     }
   };
+  const auto add_tombstone_bytes = [&](const Replica* destination) {
+    const std::uint64_t bytes = estimate_tombstone_bytes(volume, destination);
+    if (bytes != 0) {
+      estimate.tombstone_bytes[volume.id] = std::max(estimate.tombstone_bytes[volume.id], bytes);
+    }
+    return bytes;
+  };
   for (const Replica* target : plan.targets) {
     if (!volume.is_full(*target)) {
-      add_copy(volume.get_remaining_bytes(*target), target->server);
+      add_copy(volume.get_remaining_bytes(*target) + add_tombstone_bytes(target), target->server);
     }
   }
   const std::size_t missing_count = kCopyCount - plan.targets.size();
   for (std::size_t count = 0; count < missing_count; ++count) {
-    add_copy(volume.used_bytes, kNoServer);
+    add_copy(volume.used_bytes + add_tombstone_bytes(nullptr), kNoServer);
   }
   if (zone_.needs_verification(volume)) {
     add_verification(volume, plan, estimate);

@@ -37,6 +37,9 @@ class HealDeadline {
     operator_wait_source_ = std::move(source);
   }
   void update();
+  // Trims are not reported unasked, so the gaps of a copy that has just started may show more of
+  // them than the estimate has counted. It is then repeated.
+  void check_targets(const Volume& volume, const ReplicaList& destinations);
   void reset();
   // Call periodically: after the estimate, a volume can regain its second copy, or be resumed.
   void count_postponed_work();
@@ -60,6 +63,7 @@ class HealDeadline {
     std::uint64_t change_count = 0;
     std::vector<VolumeId> maintenance_volumes;
     TimePoint hold_down_end;
+    absl::flat_hash_map<VolumeId, std::uint64_t> tombstone_bytes;  // Of one copy, unless 0.
   };
 
   [[nodiscard]] bool has_work() const;
@@ -80,6 +84,7 @@ class HealDeadline {
   OperatorWaitSource operator_wait_source_ = [] { return std::vector<VolumeId>(); };
   std::vector<VolumeId> operator_waits_;  // Its last result.
   PostponedWork postponed_work_;
+  absl::flat_hash_map<VolumeId, std::uint64_t> tombstone_bytes_;  // As in the last estimate.
   std::optional<Estimate> estimate_;
   bool is_outdated_ = false;
   std::uint64_t topology_version_ = 0;

@@ -102,6 +102,23 @@ class RecoveryScheduler::Implementation {
     return status;
   }
 
+  // Returns the volumes with a preserved replica for which recovery has nothing left to do.
+  [[nodiscard]] std::vector<VolumeId> list_volumes_awaiting_confirmation() const {
+    std::vector<VolumeId> ids;
+    for (const VolumeId id : volumes_with_preserved_replica) {
+      const Volume* volume = zone.find_volume(id);
+      if (volume == nullptr || volume->copy_count < kCopyCount) {
+        continue;
+      }
+      if (const VolumePlan plan = plan_volume(zone, *volume);
+          !plan.change && plan.new_copy_count == 0 && plan.backfills.empty() &&
+          plan.deletions.empty() && plan.verification == nullptr) {
+        ids.push_back(id);
+      }
+    }
+    return ids;
+  }
+
   // A change that ends without a new epoch is retried with exponential backoff.
   void finish_change(const Volume& volume) {
     changes.finish_change(volume.id);
@@ -172,6 +189,7 @@ class RecoveryScheduler::Implementation {
     }
     VolumePlan plan = plan_volume(zone, *volume);
     copies.set_backfills(id, plan.backfills);
+    deadline.check_targets(*volume, plan.targets);
     copies.update_repairs(*volume);
     if (plan.verification != nullptr) {
       copies.add_verification(*volume, *plan.verification);
@@ -375,7 +393,13 @@ void RecoveryScheduler::set_load_source(VolumeLoadSource source) {
 }
 
 void RecoveryScheduler::set_operator_wait_source(OperatorWaitSource source) {
-  implementation_->deadline.set_operator_wait_source(std::move(source));
+  implementation_->deadline.set_operator_wait_source(
+      [&state = *implementation_, source = std::move(source)] {
+        std::vector<VolumeId> ids;
+        std::ranges::set_union(source(), state.list_volumes_awaiting_confirmation(),
+                               std::back_inserter(ids));
+        return ids;
+      });
 }
 
 void RecoveryScheduler::replace_inventory(

@@ -103,6 +103,36 @@ TEST(SnapshotResourcesTest, MoveStartsInTimeWhileOverwritesAboveASnapshotFillASe
   EXPECT_TRUE(has_started);
 }
 
+TEST(SnapshotResourcesTest, DeadlineCountsTheTrimsThatALateStatusReveals) {
+  constexpr std::uint64_t kTrimCount = 10'000'000;  // 320 MB of tombstones.
+  TimePoint now;
+  RecoveryScheduler scheduler({.server_bandwidth = kMiB}, 1, now);
+  for (std::uint32_t number = 0; number < 3; ++number) {
+    scheduler.update_server(make_server(number), now);
+  }
+  const auto get_deadline_after = [&](Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += 100ms) {
+      scheduler.schedule(now, false);
+    }
+    const RecoveryStatus status = scheduler.get_status();
+    return status.heal_deadline ? *status.heal_deadline : status.withdrawn_heal_deadline.value();
+  };
+  proto::ReplicaStatus status = make_status(1, kBlockSize);
+  status.mutable_snapshots()->set_snapshot_count(1);
+  add_volume(scheduler, 2, status, kTiB);
+  ASSERT_LT(get_deadline_after(8s), TimePoint() + 1min);
+
+  status.set_commit_index(kTrimCount);
+  add_volume(scheduler, 3, status, kTiB);
+  proto::IndexInterval& gap = *status.add_gaps();
+  gap.set_begin(1);
+  gap.set_end(kTrimCount + 1);
+  scheduler.update_replica(get_node(2), status);
+  const TimePoint deadline = get_deadline_after(2s);
+  EXPECT_GT(deadline, now + 5min);
+  EXPECT_EQ(get_deadline_after(20s), deadline);
+}
+
 TEST(SnapshotResourcesTest, SmallPeriodicScrubsPreemptNoLargeOne) {
   TimePoint now{1h};
   RecoveryScheduler scheduler({.zone_bandwidth = kMiB, .scrub_interval = 2s}, 1, now);

@@ -204,6 +204,7 @@ void Zone::update_volume(const proto::Volume& record) {
   }
   volume.id = id;
   volume.size_bytes = record.spec().size_bytes();
+  volume.has_parent = record.spec().has_parent();
   if (std::exchange(volume.epoch, record.epoch()) != record.epoch()) {
     volume.epoch_time = now;
   }

@@ -182,6 +182,7 @@ struct Volume {
   VolumeId id = 0;
   Epoch epoch = 0;
   std::uint64_t size_bytes = 0;
+  bool has_parent = false;
   absl::InlinedVector<Replica, kCopyCount> replicas;  // One per server; members first, in order.
   TimePoint epoch_time;                               // When this leader learned of `epoch`.
   Rollbacks rollbacks;

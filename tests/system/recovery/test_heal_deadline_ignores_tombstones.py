@@ -8,7 +8,6 @@ QUEUE_DEPTH = 64
 HEAL_TIMEOUT = 180
 
 
-@pytest.mark.open_bug("snapshot")
 @pytest.mark.parametrize("has_snapshot", [True, False], ids=["snapshot", "control"])
 def test_deadline_of_trimmed_volume_is_kept(start_cluster, has_snapshot):
     cluster = start_cluster(4, "256M", ["recovery.server_bandwidth=32K"])

@@ -9,8 +9,10 @@ After an unforced rebuild the name opened the retired volume again, and the prot
 
 **Fix.** They are `pending` until one server has stored the record, as a change of `--read-only` is until all have.
 
+The end of `volume import` gives the volume its name, and did not wait at all. After such a rebuild, a second import would have deleted the volume as abandoned. It now waits like a renaming.
+
 **Options.** The first version included the limits. Three tests of forced rebuilds set a limit on a volume without servers and expect success, and a lost limit harms no data, so `rebuild.md` lists that instead.
 
 **Cost.** On a volume without a running member, these commands take 8 s and exit with 1, although they have taken effect.
 
-**Tests.** `test_rebuild_undoes_undelivered_changes.py`.
+**Tests.** `test_rebuild_undoes_undelivered_changes.py`, and `ImportIsPendingUntilAServerHasItsName`.

@@ -530,6 +530,23 @@ TEST_F(MissedSpecTest, CompletedImportOutlastsARepeatedImport) {
   EXPECT_EQ(get_spec(1).name(), "v1");
 }
 
+TEST_F(MissedSpecTest, ImportIsPendingUntilAServerHasItsName) {
+  start_cluster(kSixServers);
+  const std::string completion = fmt::format(
+      "complete_volume {{ name: '{}' }}",
+      execute_request(
+          "create_volume { name: 'v1' size_bytes: 4096 incomplete: true request_id: 1 }")
+          ->created()
+          .incomplete_name());
+  stop_nodes(get_chain());
+  const auto response = execute_single_attempt(*cluster_, parse_admin_request(completion));
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kPending);
+
+  start_servers();
+  EXPECT_TRUE(execute_request(completion));
+}
+
 TEST_F(MissedSpecTest, LostAttachmentIsRestored) {
   const std::vector<NodeId> chain = start_with_volume(kSixServers);
   lose_requests(chain,

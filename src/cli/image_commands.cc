@@ -229,6 +229,9 @@ Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
     request.mutable_complete_volume()->set_name(incomplete.volume);
     if (const Result<admin::Response> completed = client.call(request); !completed) {
       status = std::unexpected(completed.error());
+      if (completed.error().code == ErrorCode::kPending) {
+        return status;  // The volume has its name.
+      }
     }
   }
   if (!status) {

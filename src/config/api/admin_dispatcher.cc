@@ -153,6 +153,8 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
       return start_volume_deletion(context_, request.delete_volume(), progress);
     case admin::Request::kRenameVolume:
       return start_volume_renaming(context_, request.rename_volume(), progress);
+    case admin::Request::kCompleteVolume:
+      return start_volume_completion(context_, request.complete_volume());
     case admin::Request::kHandOverVolume:
       return start_volume_handover(context_, request.hand_over_volume(), progress);
     case admin::Request::kAttachVolume:
@@ -176,8 +178,6 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
 
 AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
   switch (request.operation_case()) {
-    case admin::Request::kCompleteVolume:
-      return complete_volume(context_, request.complete_volume());
     case admin::Request::kFlattenVolume:
       return flatten_volume(context_, request.flatten_volume());
     case admin::Request::kAddServer:

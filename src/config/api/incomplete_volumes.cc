@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/assign_or_return.h"
-#include "config/status/admin_reports.h"
+#include "config/api/volume_renaming.h"
 
 namespace catena::config {
 
@@ -36,7 +36,8 @@ Status prepare_incomplete_volume(const AdminContext& context, const std::string&
   return {};
 }
 
-AdminResult complete_volume(const AdminContext& context, const admin::VolumeName& request) {
+Result<AdminOperation> start_volume_completion(const AdminContext& context,
+                                               const admin::VolumeName& request) {
   const ZoneView& zone = context.zone;
   const std::string final_name = request.name().substr(0, request.name().find(kIncompleteMarker));
   Result<const VolumeState*> volume = find_named_volume(zone.chains, final_name);
@@ -56,9 +57,7 @@ AdminResult complete_volume(const AdminContext& context, const admin::VolumeName
           context.catalog.assign_name(*record.mutable_volume()->mutable_spec(), final_name);
         });
   }
-  admin::Response response;
-  *response.mutable_volume() = describe_volume(zone, **volume);
-  return response;
+  return wait_for_stored_name(context, (*volume)->id);
 }
 
 }  // namespace catena::config

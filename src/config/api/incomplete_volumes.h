@@ -16,6 +16,7 @@ Status check_name_free(const ZoneView& zone, const std::string& name);
 Status prepare_incomplete_volume(const AdminContext& context, const std::string& final_name,
                                  std::uint64_t request_id);
 // Gives the incomplete volume its final name.
-AdminResult complete_volume(const AdminContext& context, const admin::VolumeName& request);
+Result<AdminOperation> start_volume_completion(const AdminContext& context,
+                                               const admin::VolumeName& request);
 
 }  // namespace catena::config

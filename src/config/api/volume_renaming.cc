@@ -72,7 +72,9 @@ Result<bool> try_renaming(const AdminContext& context, VolumeId id,
   return true;
 }
 
-AdminOperation wait_for_members(const AdminContext& context, VolumeId id) {
+}  // namespace
+
+AdminOperation wait_for_stored_name(const AdminContext& context, VolumeId id) {
   const ZoneView& zone = context.zone;
   return [&context, &zone, id, start_time = zone.get_time()]() -> std::optional<AdminResult> {
     const VolumeState* volume = zone.find_volume(id);
@@ -84,7 +86,7 @@ AdminOperation wait_for_members(const AdminContext& context, VolumeId id) {
         return std::nullopt;
       }
       if (!has_stored_spec(*volume)) {
-        CATENA_RETURN_IF_ERROR(wait_for_chain(context, *volume, start_time, "renamed for good"));
+        CATENA_RETURN_IF_ERROR(wait_for_chain(context, *volume, start_time, "named for good"));
         return std::nullopt;
       }
     }
@@ -93,8 +95,6 @@ AdminOperation wait_for_members(const AdminContext& context, VolumeId id) {
     return response;
   };
 }
-
-}  // namespace
 
 admin::Request redirect_repeated_renaming(const Catalog& catalog, admin::Request request) {
   const proto::VolumeRecord* record =
@@ -110,7 +110,7 @@ Result<AdminOperation> start_volume_renaming(const AdminContext& context,
                                              const SharedProgress& progress) {
   const ZoneView& zone = context.zone;
   if (progress->has_effect()) {
-    return wait_for_members(context, progress->get_volume_id());
+    return wait_for_stored_name(context, progress->get_volume_id());
   }
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.new_name()));
   CATENA_RETURN_IF_ERROR(check_upgraded(context.catalog, "a renaming"));
@@ -132,7 +132,7 @@ Result<AdminOperation> start_volume_renaming(const AdminContext& context,
                             try_renaming(context, id, request, guard, start_time));
     if (is_renamed) {
       progress->record_effect(id);
-      delivery = wait_for_members(context, id);
+      delivery = wait_for_stored_name(context, id);
     }
     return std::nullopt;
   };

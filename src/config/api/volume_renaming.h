@@ -11,6 +11,8 @@ admin::Request redirect_repeated_renaming(const Catalog& catalog, admin::Request
 Result<AdminOperation> start_volume_renaming(const AdminContext& context,
                                              const admin::RenameVolumeRequest& request,
                                              const SharedProgress& progress);
+// Returns an operation that ends once a server of volume `id` has stored its new name.
+AdminOperation wait_for_stored_name(const AdminContext& context, VolumeId id);
 
 // Releases the former name of a renamed volume once no gateway can know the volume by it.
 class FormerNames {

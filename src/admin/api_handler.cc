@@ -193,7 +193,10 @@ void ApiHandler::run_request(const HttpRequest& request, const Caller& caller,
       is_dashboard_page(request) || is_description ? HttpRequest{"GET", "/v1/status"} : request);
   const std::string account = get_account(caller.token);
   if (decoded && !account.empty()) {
-    if (Status status = limiter_->admit_request(account, get_cost(request, *decoded), get_time());
+    const bool may_wait = request.method != "GET" || decoded->has_list_snapshots() ||
+                          decoded->has_get_write_position();
+    if (Status status =
+            limiter_->admit_request(account, get_cost(request, *decoded), get_time(), may_wait);
         !status) {
       decoded = std::unexpected(std::move(status.error()));
     }

@@ -4,7 +4,8 @@
 
 namespace catena {
 
-Status RequestLimiter::admit_request(const std::string& account, double cost, TimePoint now) {
+Status RequestLimiter::admit_request(const std::string& account, double cost, TimePoint now,
+                                     bool may_wait) {
   const auto [entry, is_new] =
       accounts_.try_emplace(account, Account{{kCostPerSecond, kMaxBurstCost, now}});
   Account& state = entry->second;
@@ -14,7 +15,8 @@ Status RequestLimiter::admit_request(const std::string& account, double cost, Ti
   // Beyond half of the total, each account gets one request, so a few busy ones exclude nobody.
   const std::size_t account_limit =
       pending_count_ < kMaxPendingCount / 2 ? kMaxPendingCountPerAccount : 1;
-  if (state.pending_count >= account_limit || pending_count_ >= kMaxPendingCount) {
+  if (state.pending_count >= account_limit ||
+      pending_count_ >= (may_wait ? kMaxPendingCountForWaits : kMaxPendingCount)) {
     return make_error(ErrorCode::kUnavailable, "{} has too many requests in progress", account);
   }
   // A costly request leaves a debt. Waiting for its whole cost would let cheap ones starve it.

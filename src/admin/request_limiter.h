@@ -20,9 +20,12 @@ class RequestLimiter {
   static constexpr double kMaxBurstCost = 500;
   static constexpr std::size_t kMaxPendingCountPerAccount = 8;
   static constexpr std::size_t kMaxPendingCount = 128;
+  // From this total on, only queries from memory are admitted. The others may wait for a chain.
+  static constexpr std::size_t kMaxPendingCountForWaits = 96;
 
   // Fails with kUnavailable. A request that it admits needs a call of finish_request.
-  Status admit_request(const std::string& account, double cost, TimePoint now);
+  Status admit_request(const std::string& account, double cost, TimePoint now,
+                       bool may_wait = false);
   void finish_request(const std::string& account);
 
  private:

@@ -40,5 +40,14 @@ TEST(RequestLimiterTest, AccountsWithSlowRequestsLeaveCapacityForOthers) {
   EXPECT_EQ(admitted_count, RequestLimiter::kMaxPendingCount);
 }
 
+TEST(RequestLimiterTest, RequestsThatWaitForAChainLeaveCapacityForQueries) {
+  RequestLimiter limiter;
+  for (int account = 0; account < 1000; ++account) {
+    std::ignore = limiter.admit_request(std::to_string(account), 1, TimePoint(), /*may_wait=*/true);
+  }
+  EXPECT_FALSE(limiter.admit_request("other", 1, TimePoint(), /*may_wait=*/true));
+  EXPECT_TRUE(limiter.admit_request("other", 1, TimePoint(), /*may_wait=*/false));
+}
+
 }  // namespace
 }  // namespace catena

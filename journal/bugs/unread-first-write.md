@@ -27,6 +27,9 @@ write still failed. But a restarted gateway first learns the table's version fro
 holds for as long as the version does, and so until the acquisition. It costs nothing. Keeping the old `acquire_index` in the table would have done too, but the head
 identifies an acquisition by it when it counts the owner's silence. The test's case is `chain_change`.
 
-**Open.** If a reader came while the gateway was down, the owner's writes are void, and the write before its disconnect fails although that reader came before the owner had reconnected.
-The chain does not know when a client reconnects. A query in each reconnect's handshake could tell it, at the cost of a commit for every machine of a restarted gateway. That was not built.
-The expected failure is the case `voided`.
+**A reader that came while the gateway was down** voids the owner's writes, so the write before its disconnect failed, although the owner had reconnected after that read.
+The reply to the last writer's `ACQUIRE` now says how long ago a client last made its first access, and the gateway compares that with the age of the connection. It costs nothing.
+The test's case is `voided`.
+
+**Open.** A new head knows only the age of its epoch, so the write still fails if the chain changes after the reconnect (`voided_and_chain_change`). The log has no times. A query in each
+reconnect's handshake would give a position instead, but every machine of a restarted gateway would then wait for a commit before it could read, and the table would have to record each access.

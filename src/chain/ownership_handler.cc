@@ -38,6 +38,7 @@ OwnershipHandler::OwnershipHandler(ChainContext& context, const ChainPosition& p
       position_(position),
       log_(log),
       replicator_(replicator),
+      last_access_time_(context.loop.get_time()),
       table_(log.get_owner_table()) {
   CATENA_CHECK(log.get_records().empty(), "volume={} commit_index={} last_index={}",
                log.get_volume(), log.get_commit_index(), log.get_last_index());
@@ -214,6 +215,7 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
       reply.set_result(execute_access(request));
       if (reply.result() == OwnershipReply::OK) {
         idle_clients_.erase(request.client_number());
+        last_access_time_ = context_.loop.get_time();
       }
       break;
     case OwnershipRequest::ACQUIRE: {
@@ -225,6 +227,9 @@ OwnershipReply OwnershipHandler::execute(const OwnershipRequest& request) {
       reply.set_has_later_reader(
           !was_awaited &&
           table_.has_later_reader(request.client_number(), strip_shard(NodeId{request.gateway()})));
+      if (request.client_number() == state.last_writer.number) {
+        reply.set_access_age_ms((context_.loop.get_time() - last_access_time_) / 1ms);
+      }
       reply.set_result(execute_acquire(request));
       if (reply.result() == OwnershipReply::OK ||
           (reply.result() == OwnershipReply::STALE_VERSION && was_awaited)) {

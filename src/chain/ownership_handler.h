@@ -86,6 +86,7 @@ class OwnershipHandler {
 
   OwnerMonitor monitor_;
   Duration confirmed_silence_{};  // The owner's, when a record last tested the chain.
+  TimePoint last_access_time_;    // Of an ACCESS, or the start of the epoch.
   OwnerTable table_;
   // The identified clients that have opened the volume in this epoch and made no access.
   std::set<std::uint64_t> idle_clients_;

@@ -216,7 +216,8 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
       was_awaited_, reply.result() == OwnershipReply::STALE_VERSION && reply.acquire_index() != 0);
   switch (reply.result()) {
     case OwnershipReply::OK:
-      finish_operation(reply, reply.has_later_reader() && !was_awaited);
+      finish_operation(
+          reply, reply.has_later_reader() && !was_awaited && !has_connected_after_readers(reply));
       break;
     case OwnershipReply::HELD:
       start_retry_timer(std::chrono::milliseconds(reply.retry_after_ms()));
@@ -237,6 +238,12 @@ void ClientSession::handle_reply(const OwnershipReply& reply) {
     default:  // STALE_VERSION.
       break;
   }
+}
+
+// Such a reader has not succeeded this client. The margin covers the rates of the two clocks.
+bool ClientSession::has_connected_after_readers(const OwnershipReply& reply) const {
+  return connection_count > 0 && std::chrono::milliseconds(reply.access_age_ms()) * 9 / 10 >
+                                     context_.loop.get_time() - connect_time;
 }
 
 void ClientSession::finish_operation(const OwnershipReply& reply, bool has_later_reader) {

@@ -108,6 +108,7 @@ class ClientSession {
   // These belong to the ClientTable.
   std::size_t connection_count = 0;
   std::vector<std::string> sockets;  // The ClientIdentity::socket of each connection.
+  TimePoint connect_time;            // Since which it has had a connection.
   std::size_t reference_count = 0;   // Includes the attachments that have disconnected cleanly.
   bool is_interrupted = false;       // A connection was lost, so the client is expected to return.
   bool was_disconnected = false;     // A connection has ended without NBD_CMD_DISC.
@@ -131,6 +132,8 @@ class ClientSession {
   }
   [[nodiscard]] std::optional<proto::OwnershipRequest::Operation> choose_operation() const;
   void send_operation(proto::OwnershipRequest::Operation operation);
+  // Returns whether every client that has read did so before this one connected.
+  [[nodiscard]] bool has_connected_after_readers(const proto::OwnershipReply& reply) const;
   void finish_operation(const proto::OwnershipReply& reply, bool has_later_reader);
   // For OPEN, IMPORT and ACCESS. Changes nothing if the host lacks the resources.
   Status finish_registration(const proto::OwnershipReply& reply);

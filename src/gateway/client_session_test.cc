@@ -197,6 +197,22 @@ TEST_F(ClientSessionTest, HeldWriteOfADisconnectedClientIsNeverSent) {
   take_ownership_request(OwnershipRequest::RELEASE);
 }
 
+TEST_F(ClientSessionTest, WriteBeforeADisconnectFailsOnlyIfAReaderMayHaveFollowedTheConnect) {
+  for (const bool is_reader_older : {false, true}) {
+    identity_ = make_identity(is_reader_older ? "second" : "first");
+    const auto attachment = attach_with_waiting_write();
+    attachment->close([] {});
+    run_for(50ms);
+    OwnershipReply reply;
+    reply.set_has_later_reader(true);
+    reply.set_access_age_ms(is_reader_older ? 1000 : 50);
+    reply_to(take_ownership_request(OwnershipRequest::ACQUIRE), OwnershipReply::OK, reply);
+    run_for(1ms);
+    EXPECT_THAT(take_writes(), SizeIs(is_reader_older ? 1 : 0));
+    grant_requests();
+  }
+}
+
 TEST_F(ClientSessionTest, LargeWriteIsHeldBeforeItTakesMemoryAndThenFailsAtOnce) {
   const auto attachment = attach_volume();
   bool is_prepared = false;

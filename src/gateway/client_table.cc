@@ -186,7 +186,9 @@ ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
   } else {
     session = &add_session(identity, session);
   }
-  ++session->connection_count;
+  if (session->connection_count++ == 0) {
+    session->connect_time = context_.loop.get_time();
+  }
   session->sockets.push_back(identity.socket());
   session->publish_record();
   return *session;

@@ -242,6 +242,23 @@ TEST_F(OwnershipTest, AccessVoidsTheWritesOfASilentOwnerWhichMayAcquireAgain) {
   EXPECT_EQ(send(owner, OwnershipRequest::ACQUIRE), OwnershipReply::OK);
 }
 
+TEST_F(OwnershipTest, LastWriterLearnsTheTimeSinceTheLastAccessOrChainChange) {
+  OwnershipRequest owner = open_client();
+  acquire_and_write(owner);
+  OwnershipRequest reader = open_client();
+  wait_while_held(reader, OwnershipRequest::ACCESS, 3s);
+  get_world().run_for(1s);
+  send(owner, OwnershipRequest::ACQUIRE);
+  EXPECT_GE(reply_.access_age_ms(), 1000);
+  EXPECT_LT(reply_.access_age_ms(), 2000);
+  send(reader, OwnershipRequest::ACQUIRE);
+  EXPECT_EQ(reply_.access_age_ms(), 0);
+
+  change_chain({1, 0, 2});
+  send(owner, OwnershipRequest::ACQUIRE);
+  EXPECT_LT(reply_.access_age_ms(), 1000);
+}
+
 TEST_F(OwnershipTest, EndedOwnerIsReleasedThroughAnyMember) {
   OwnershipRequest owner = open_client();
   send(owner, OwnershipRequest::QUERY, kTail);  // Connects the gateway to it.

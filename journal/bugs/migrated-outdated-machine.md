@@ -64,11 +64,14 @@ The head remembers up to 16 such clients, and counts any client of an earlier ep
 **Cost.** A reader that has opened the volume for writing waits up to 60 s in its first flush beside an idle owner, and gets EPERM, if a later client has connected without reading. That may
 have left, as `nbdinfo --size` does. Beside a dead owner it waits 30 s. A head of 0.3.0 holds nothing.
 
+**A regression,** found by an independent tester of the fixes (a model): the held flush at first released a silent owner, as a write does. A revert then succeeded under that running
+machine, although nobody had written. The flush now passes after those 30 s and releases nobody.
+
 **Tests.** `test_second_start_cannot_migrate.py`, `ReaderFlushTest`, and the mistake `FLUSH_OF_READER_IS_NOT_HELD` of `ownership.pml`.
 
 ## What remains
 
-**No owner at the flush.** Two starts have only read, or the first has lost its ownership by closing its socket or by 30 s of silence. The second is migrated, and the first then writes and leaves.
+**No live owner at the flush.** Two starts have only read, or the first has closed its socket, or its gateway is silent for 30 s. The second is migrated, and the first then writes and leaves.
 There is no owner whose release could end a hold, and the gateway sees the same requests if the first is the source and the second a backup.
 Refusing the flush would fail every migration of a machine that has not written since its last one. The expected failure is
 `test_target_of_a_second_start_is_outdated_by_a_first_start_that_had_only_read`.

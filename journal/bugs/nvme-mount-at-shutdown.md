@@ -17,6 +17,6 @@ other unit is stopping, and then unmounts and flushes each such device and those
 | Unmount at once, and retry while it is busy | A service that opens its files only as it stops would write below the mount point. |
 | Unmount at every stop of the unit | `systemctl restart 'catena-*'`, the documented upgrade, would unmount. |
 
-**Cost.** On such a host, the nodes stop after the slowest service. If the volume is stalled, the shutdown takes up to 90 s longer.
+**Cost.** On such a host, the nodes stop after the slowest service. If a mounted volume is stalled, the shutdown also waits for this unit's timeouts of 90 s.
 
 **Test.** `test_host_shutdown.py` boots systemd with the packaged units and the kernel's initiator. The gateway runs outside that machine, and its unit switches the machine's network.

@@ -310,13 +310,14 @@ OwnershipHandler::Result OwnershipHandler::execute_access(const OwnershipRequest
 }
 
 // The flush of a client that has read may complete its migration. Its target would then pass for
-// that of the owner, whose later writes would not outdate it.
+// that of the owner, whose later writes would not outdate it. A flush releases nobody, because a
+// silent owner may still run and must prevent a revert.
 OwnershipHandler::Result OwnershipHandler::execute_query(const OwnershipRequest& request) {
   const OwnerTable::State& state = table_.get_state();
   const std::uint64_t number = request.client_number();
   if (request.is_flush() && request.first_access_index() != UINT64_MAX && !has_priority(request) &&
       !table_.is_outdated(number, request.first_access_index()) && may_have_target(number) &&
-      !try_release_owner(request)) {
+      must_wait_for_owner(request)) {
     count_probe("chain.flush_held");
     return OwnershipReply::HELD;
   }
@@ -328,20 +329,16 @@ OwnershipHandler::Result OwnershipHandler::execute_query(const OwnershipRequest&
   return OwnershipReply::OK;
 }
 
-bool OwnershipHandler::try_release_owner(const OwnershipRequest& request) {
+bool OwnershipHandler::must_wait_for_owner(const OwnershipRequest& request) {
   const OwnerTable::State& state = table_.get_state();
   if (state.owner.number == 0) {
-    return true;
+    return false;
   }
   monitor_.record_wait(state, context_.loop.get_time());
   if (request.table_version() == state.version) {
     monitor_.inherit_silence(std::chrono::milliseconds(request.owner_silence_ms()));
   }
-  if (!monitor_.should_release(state.owner_never_expires != 0)) {
-    return false;
-  }
-  release_owner();
-  return true;
+  return !monitor_.should_release(state.owner_never_expires != 0);
 }
 
 void OwnershipHandler::add_idle_client(std::uint64_t client_number) {
@@ -377,9 +374,12 @@ OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipReques
       count_probe("chain.outdated_client_refused");
       return OwnershipReply::OUTDATED;
     }
-    if (!try_release_owner(request)) {
+    if (must_wait_for_owner(request)) {
       count_probe("chain.acquisition_held");
       return OwnershipReply::HELD;
+    }
+    if (state.owner.number != 0) {
+      release_owner();
     }
   }
   if (request.table_version() != state.version) {

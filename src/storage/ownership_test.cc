@@ -134,11 +134,12 @@ TEST_F(ReaderFlushTest, IsHeldAcrossAChainChangeUntilTheOwnerWrites) {
   EXPECT_TRUE(reply_.is_outdated());
 }
 
-TEST_F(ReaderFlushTest, IsHeldUntilASilentOwnerExpires) {
+TEST_F(ReaderFlushTest, IsHeldForThirtySecondsByASilentOwnerAndDoesNotReleaseIt) {
   open_local_client();
   EXPECT_GE(wait_while_held(reader_, OwnershipRequest::QUERY, 1min), OwnerMonitor::kExpiryTimeout);
   EXPECT_EQ(reply_.result(), OwnershipReply::OK);
-  EXPECT_FALSE(reply_.is_outdated() || reply_.has_owner());
+  EXPECT_FALSE(reply_.is_outdated());
+  EXPECT_EQ(reply_.owner().client_number(), owner_.client_number());
 }
 
 TEST_F(ReaderFlushTest, IsNotHeldBeforeTheFirstAccessOrWithAHandover) {

@@ -45,7 +45,8 @@ constexpr auto kIncidentKinds = std::to_array<IncidentKind>({
      "{0} write{2} just failed with ENOSPC on {1}", "Add servers, or trim or delete volumes"},
     {&GuestMonitor::io_errors, "guest_io_error", Severity::kCritical,
      "{0} request{2} just failed with EIO on {1}",
-     "The blocks are damaged on every copy, or the volume was deleted; restore them from a backup"},
+     "Stop the client if its volume or snapshot was deleted. Otherwise the blocks are damaged on "
+     "every copy; restore them from a backup"},
     {&GuestMonitor::fenced_errors, "guest_fenced", Severity::kWarning,
      "{0} write{2} just failed with EPERM on {1}, because the client is outdated or another "
      "one owns the volume",

@@ -257,6 +257,20 @@ TEST_F(PreservedReplicaTest, SkippedReplicaWithLaterWritesStaysUntilTheLossIsAcc
   EXPECT_EQ(get_record().retained_size(), 0);
 }
 
+TEST_F(PreservedReplicaTest, OtherVolumesAreStillRebalanced) {
+  expect_preserved_replica();
+  cluster_->start_node(kFirstGateway);
+  get_guest().exit();
+  for (int index = 0; index < 12; ++index) {
+    fill_volume(kVolumeBlocks);
+  }
+  cluster_->add_servers(1, cluster_->get_options().capacity_blocks);
+  const Node& added = cluster_->get_node(cluster_->list_nodes(Role::kStorage).back());
+  EXPECT_TRUE(world_.run_until(
+      [&] { return added.store && added.store->get_space_usage().used_blocks >= kVolumeBlocks; },
+      20min));
+}
+
 TEST_F(PreservedReplicaTest, DeleteOrderFromItsAbsenceIsWithdrawn) {
   ASSERT_TRUE(world_.run_until([this] { return !get_record().delete_orders().empty(); }, 2h));
   expect_preserved_replica();

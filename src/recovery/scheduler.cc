@@ -119,6 +119,12 @@ class RecoveryScheduler::Implementation {
     return ids;
   }
 
+  [[nodiscard]] bool is_recovery_needed() const {
+    const absl::btree_set<VolumeId>& ids = zone.get_unsettled_volumes();
+    return ids.size() > volumes_with_preserved_replica.size() ||
+           !std::ranges::includes(list_volumes_awaiting_confirmation(), ids);
+  }
+
   // A change that ends without a new epoch is retried with exponential backoff.
   void finish_change(const Volume& volume) {
     changes.finish_change(volume.id);
@@ -283,7 +289,7 @@ class RecoveryScheduler::Implementation {
     }
     rebalancer_.restore_spread();
     load_relief.relieve_servers();
-    if (zone.get_unsettled_volumes().empty()) {
+    if (!is_recovery_needed()) {
       rebalancer_.balance_servers();
       recovery::balance_roles(zone);
     }

@@ -1,6 +1,7 @@
 // Damaged blocks are repaired from whichever replica has them, and reported lost only after that.
 
 #include "sim/cluster/repair_fixture.h"
+#include "sim/cluster/snapshot_user.h"
 
 namespace catena::sim {
 namespace {
@@ -168,6 +169,54 @@ TEST_F(DamageReportTest, BlockIsNotLostWhileItsReadWaitsForAFailedDiskWithADelet
   damage_first_block(get_chain());
   EXPECT_FALSE(get_guest().is_idle());
   EXPECT_EQ(count_lost_volumes(), 0);
+}
+
+// The retained replica has been asked for the block, but only in the open layer.
+TEST_F(DamageReportTest, SnapshotBlockIsFetchedFromAHolderThatLacksItsLaterVersion) {
+  const std::vector<NodeId> chain =
+      start_with_volume({.server_count = 3, .rack_count = 3, .server_bandwidth = 48 * kKiB});
+  world_.run_for(1s);
+  const LogIndex first_version = load_map(chain[0]).get_version(0);
+  SnapshotUser snapshots(*cluster_, *workload_);
+  snapshots.create_snapshots();
+  const LogIndex snapshot_index = cluster_->get_monitor().get_model(kVolume).get_last_index();
+  complete_write(kFirstBlock);
+  complete_write(get_sectors(9));
+  world_.run_for(1s);
+  const auto damage_layer = [&](NodeId server, LogIndex version, Interval layer_versions) {
+    bool is_installed = false;
+    cluster_->get_node(server).store->install(
+        kVolume,
+        {.extents = {{0, 1, version, ExtentKind::kLost}},
+         .layer_versions = {layer_versions},
+         .layout_index = snapshot_index},
+        0, [&](const Status& status) { is_installed = status.has_value(); });
+    ASSERT_TRUE(world_.run_until([&] { return is_installed; }, 10s));
+  };
+  for (const NodeId server : chain) {
+    damage_layer(server, snapshot_index + 2, {snapshot_index + 1, kVersionRange.end});
+  }
+  world_.run_for(1s);
+  // The crash loop holds the tail down, so that its replica stays retained.
+  for (int round = 0; round < 5; ++round) {
+    cluster_->stop_node(chain[2], StopMode::kCrash);
+    complete_write(get_sectors(9));
+    world_.run_for(2s);
+    cluster_->start_node(chain[2]);
+    world_.run_for(2s);
+  }
+  // The gateway then has no second full member to ask.
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->erase_disk(chain[1]);
+  cluster_->start_node(chain[1]);
+  get_guest().get_volume().checker.set_lost_blocks({{0, 1}});
+  get_guest().read(kFirstBlock);
+  workload_->wait_until_idle("read of the lost block");
+  ASSERT_EQ(get_guest().get_last_status(), IoStatus::kDamaged);
+
+  damage_layer(chain[0], first_version + 1, {kVersionRange.begin, snapshot_index + 1});
+  ASSERT_FALSE(is_member(chain[2]));
+  snapshots.read_snapshots();
 }
 
 // The BudgetMonitor checks each second.

@@ -1,5 +1,7 @@
 #include "chain/block_repairer.h"
 
+#include <algorithm>
+
 #include "base/backoff.h"
 #include "base/copy_bytes.h"
 #include "base/probe.h"
@@ -11,6 +13,13 @@ namespace {
 
 constexpr Duration kFetchTimeout = 500ms;
 constexpr Duration kBandwidthPollInterval = 200ms;
+
+// A retained replica counts as a possible copy until a repair under a grant has asked it, without a
+// read error, for all damage that is recorded.
+bool may_have_copy(const ReplicaLog& log, const proto::RetainedReplica& retained) {
+  const auto source = log.get_repair_sources().find(NodeId{retained.server()});
+  return source == log.get_repair_sources().end() || source->second;
+}
 
 }  // namespace
 
@@ -28,10 +37,7 @@ void BlockRepairer::repair(Target target, Completion completion) {
   // The last peer is asked first. A retained replica may hold the only other copy of the block, and
   // the store ignores its version if that is outdated.
   for (const proto::RetainedReplica& retained : log_.get_activation().retained()) {
-    // It counts as a possible copy until a repair under a grant has asked it without a read error.
-    const auto source = log_.get_repair_sources().find(NodeId{retained.server()});
-    if (log_.is_damage_observed(target.block) && source != log_.get_repair_sources().end() &&
-        !source->second) {
+    if (log_.is_damage_observed(target.block) && !may_have_copy(log_, retained)) {
       continue;
     }
     repair.may_have_unreachable_copy = true;
@@ -119,6 +125,10 @@ void BlockRepairer::fetch_from_next_peer(Target target) {
   if (repair.remaining_peers.empty()) {
     count_probe("chain.repair_failed");
     record_damage(context_, log_, target.version, {target.get_range()});
+    // The block may have been known as damaged only in another layer. Its recording has then
+    // cleared the repair sources, so the repeated read asks the retained replicas.
+    repair.may_have_unreachable_copy |= std::ranges::any_of(
+        log_.get_activation().retained(), std::bind_front(may_have_copy, std::cref(log_)));
     complete(target,
              make_error(repair.may_have_unreachable_copy ? ErrorCode::kUnavailable
                                                          : ErrorCode::kCorruption,

@@ -49,10 +49,9 @@ class ReserveCheck {
     }
     overwrite_volumes(Selection::kAll);
     check_chain_changes();
+    confirm_unstamped_witnesses();
     // With the smallest budget, filling the new servers would outlast the timeout.
-    execute_admin_request(
-        cluster_, parse_admin_request("set_setting { key: 'recovery.rebalance' value: 'false' }"))
-        .value();
+    execute_request("set_setting { key: 'recovery.rebalance' value: 'false' }");
     cluster_.add_servers(3, 4 * cluster_.get_options().capacity_blocks);
     workload_.wait_until_idle("liveness in a zone at the reserve");
     wait_until_healthy(cluster_);
@@ -95,6 +94,35 @@ class ReserveCheck {
       spdlog::info("fault: isolate {}", server);
       cluster_.get_network().isolate(server);
     }
+  }
+
+  // Without stamps, the restarted peers of a removed member wait for the operator.
+  void confirm_unstamped_witnesses() {
+    if (cluster_.get_metadata().get_format() >= Format::k3) {
+      return;
+    }
+    const auto is_removed = [this](const proto::Member& member) {
+      return cluster_.get_node(NodeId{member.server()}).is_decommissioned;
+    };
+    for (Guest& guest : workload_.get_guests()) {
+      const GuestVolume& volume = guest.get_volume();
+      const auto members = cluster_.get_metadata().find_volume(volume.id)->volume().members();
+      if (std::ranges::none_of(members, is_removed) ||
+          !execute_request(fmt::format("explain_volume {{ name: '{}' }}", volume.name))
+               .explanation()
+               .reason()
+               .contains("may hold an old disk; waiting for the original disk")) {
+        continue;
+      }
+      count_probe("sim.unstamped_witness_confirmed");
+      execute_request(fmt::format("confirm_witness {{ name: '{}' server: '{}' accept_loss: true }}",
+                                  volume.name,
+                                  NodeId{std::ranges::find_if_not(members, is_removed)->server()}));
+    }
+  }
+
+  admin::Response execute_request(const std::string& text) {
+    return execute_admin_request(cluster_, parse_admin_request(text)).value();
   }
 
   [[nodiscard]] bool is_being_copied(VolumeId id) const {

@@ -41,7 +41,9 @@ typedef Table {
   /* Known only to the monitor, and rolled back with the table. */
   byte holder;          /* The index of the client that has written and not lost the volume, + 1. */
   byte writing_client;  /* The same for the last that has written. */
-  byte outdated_clients /* One bit for each. */
+  byte outdated_clients; /* One bit for each. */
+  /* One bit for each client since whose connection a client that had written has owned the volume. */
+  byte overlapping_clients
 };
 
 typedef Client {
@@ -64,8 +66,7 @@ typedef Client {
   byte applied_number;
   bool has_read;
   byte source;        /* The index + 1 of a client whose migration target it may be, or 0. */
-  bool has_met_owner; /* A client that had written has owned the volume since then. */
-  bool may_be_target; /* Another client has begun to write after that. */
+  bool may_be_target; /* Another client has begun to write after HAS_MET_OWNER became true. */
   bool is_alone;
   bool has_lost_state;
   byte handover_source /* Table.writing_client + 1 while the handover is valid, or 0. */
@@ -115,6 +116,7 @@ hidden byte other;
 #define IS_HANDOVER_VALID(number, index) \
   (index > table.first_write_index || (index != 0 && table.min_number <= number))
 #define HAS_OTHER_OWNER (table.owner != 0 && table.owner != SELF.number)
+#define HAS_MET_OWNER(client) ((table.overlapping_clients & (1 << client)) != 0)
 
 inline copy_table(target, source) {
   target.index = source.index;
@@ -132,7 +134,8 @@ inline copy_table(target, source) {
   target.window_number = source.window_number;
   target.holder = source.holder;
   target.writing_client = source.writing_client;
-  target.outdated_clients = source.outdated_clients
+  target.outdated_clients = source.outdated_clients;
+  target.overlapping_clients = source.overlapping_clients
 }
 
 inline clear_request(request) {
@@ -145,6 +148,10 @@ inline clear_request(request) {
 }
 
 inline observe_index() { SELF.seen_index = (MAX_ROLLBACKS > 0 -> table.index : 0) }
+
+inline note_overlap(client_index, condition) {
+  table.overlapping_clients = table.overlapping_clients | ((condition) << client_index)
+}
 
 inline append_table_change() {
   table.index++;
@@ -231,8 +238,7 @@ inline handle_acquire(client, sent_token, known_version, access_index, known_han
         table.owner_token = sent_token;
         table.acquire_index = table.index;
         FOR_CLIENTS(other) {
-          clients[other].has_met_owner = clients[other].has_met_owner ||
-              (clients[other].number != 0 && table.owner == table.last_writer)
+          note_overlap(other, clients[other].number != 0 && table.owner == table.last_writer)
         }
         if
         :: SELF.handover_source != 0 -> table.holder = 0
@@ -260,13 +266,13 @@ inline monitor_write(client, sent_number) {
     if
     :: clients[other].handover_source != 0 && clients[other].handover_source != client + 2 ->
        clients[other].handover_source =
-           (client < other && !clients[other].has_met_owner -> client + 2 : 0)
+           (client < other && !HAS_MET_OWNER(other) -> client + 2 : 0)
     :: else
     fi;
     clients[other].may_be_target = clients[other].may_be_target ||
-        (clients[other].has_met_owner && !clients[other].has_access &&
+        (HAS_MET_OWNER(other) && !clients[other].has_access &&
          table.writing_client != client + 1);
-    clients[other].has_met_owner = clients[other].number != 0
+    note_overlap(other, clients[other].number != 0)
   }
   table.outdated_clients = table.outdated_clients & ~(1 << client);
   table.holder = client + 1;
@@ -363,7 +369,7 @@ end:
        table.client_count++;
        SELF.number = table.client_count;
        SELF.source = (table.acquire_index != 0 -> table.holder : 0);
-       SELF.has_met_owner = table.acquire_index != 0 && table.owner == table.last_writer;
+       note_overlap(client, table.acquire_index != 0 && table.owner == table.last_writer);
        observe_index()
      }
   :: d_step { /* The client is unidentified, and may have read anything. */
@@ -447,7 +453,7 @@ end:
             clients[other].source = client + 1
          :: else
          fi;
-         clients[other].has_met_owner = clients[other].number != 0
+         note_overlap(other, clients[other].number != 0)
        }
        clear_alone_flags();
        result = 0

@@ -67,6 +67,7 @@ byte original_slot = SLOT_COUNT;
 byte unrecorded_slot = SLOT_COUNT;  /* Of an original that gave way to a blank disk. */
 
 hidden Disk spare;
+Disk blank_disk;              /* Never written. */
 hidden byte verdict;
 
 #define MAX(first, second) ((first) > (second) -> (first) : (second))
@@ -100,7 +101,17 @@ inline restart_process() {
   has_stamped = false;
   has_changed = false;
   has_pending_write = false;
-  pending_freshness = FRESH
+  pending_freshness = FRESH;
+  /* Only a restart reads the slots. Resetting them after the last one merges equivalent states. */
+  if
+  :: restart_count == MAX_RESTARTS ->
+     copy_disk(slots[0], blank_disk);
+     copy_disk(slots[1], blank_disk);
+     original_slot = SLOT_COUNT;
+     unrecorded_slot = SLOT_COUNT;
+     exchange_count = 1
+  :: else
+  fi
 }
 
 /* Every message of the leader carries the stamp that it has heard. */

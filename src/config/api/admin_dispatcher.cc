@@ -41,6 +41,13 @@ Creation add_request_id(const admin::Request& request, Creation creation) {
   return creation;
 }
 
+AdmissionCheck make_admission_check(const AdminContext& context, const admin::Request& request) {
+  return [&context, request]() -> Status {
+    CATENA_RETURN_IF_ERROR(check_tenant_scope(context.catalog, request));
+    return check_tenant_share(context.zone, request);
+  };
+}
+
 }  // namespace
 
 void AdminDispatcher::abort_requests() {
@@ -136,10 +143,10 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
       return start_volume_creation(context_, add_request_id(request, request.create_volume()),
-                                   progress);
+                                   progress, make_admission_check(context_, request));
     case admin::Request::kCloneVolume:
       return start_volume_cloning(context_, add_request_id(request, request.clone_volume()),
-                                  progress);
+                                  progress, make_admission_check(context_, request));
     case admin::Request::kCreateSnapshot:
       return start_snapshot_creation(context_, add_request_id(request, request.create_snapshot()),
                                      progress);

@@ -451,9 +451,11 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
 
 Result<AdminOperation> start_volume_cloning(const AdminContext& context,
                                             const admin::CloneVolumeRequest& request,
-                                            const SharedProgress& progress) {
+                                            const SharedProgress& progress,
+                                            const AdmissionCheck& check_admission) {
   if (progress->has_effect()) {  // The source may be gone by now.
-    return start_volume_creation(context, make_creation_request(request, {}, {}), progress);
+    return start_volume_creation(context, make_creation_request(request, {}, {}), progress,
+                                 check_admission);
   }
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
                           find_source_volume(context.zone, request.name()));
@@ -462,7 +464,7 @@ Result<AdminOperation> start_volume_cloning(const AdminContext& context,
     AdminOperation create_volumes;
   };
   const auto cloning = std::make_shared<Cloning>();
-  const auto plan = [&context, request, progress,
+  const auto plan = [&context, request, progress, check_admission,
                      cloning](const Report& report) -> TableJobs::Plan {
     CATENA_ASSIGN_OR_RETURN(const proto::Snapshot* snapshot,
                             find_intact_snapshot(context.catalog, report, request));
@@ -482,8 +484,9 @@ Result<AdminOperation> start_volume_cloning(const AdminContext& context,
     parent.set_size_bytes(snapshot->size_bytes());
     parent.set_is_independent(!snapshot->has_parent());
     parent.set_name(format_snapshot_name(source.name(), snapshot->name()));
-    CATENA_ASSIGN_OR_RETURN(cloning->create_volumes,
-                            start_volume_creation(context, std::move(creation), progress, parent));
+    CATENA_ASSIGN_OR_RETURN(
+        cloning->create_volumes,
+        start_volume_creation(context, std::move(creation), progress, check_admission, parent));
     cloning->pin = context.snapshots.pin_snapshot(source.id(), snapshot->id());
     return std::nullopt;
   };

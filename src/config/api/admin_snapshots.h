@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/api/admin_context.h"
+#include "config/api/admin_volumes.h"
 #include "config/api/request_progress.h"
 
 // The operator's requests about snapshots and clones. `context` must outlive the operations.
@@ -19,7 +20,8 @@ Result<AdminOperation> start_snapshot_revert(const AdminContext& context,
                                              const SharedProgress& progress);
 Result<AdminOperation> start_volume_cloning(const AdminContext& context,
                                             const admin::CloneVolumeRequest& request,
-                                            const SharedProgress& progress);
+                                            const SharedProgress& progress,
+                                            const AdmissionCheck& check_admission);
 AdminResult flatten_volume(const AdminContext& context, const admin::VolumeName& request);
 
 // Completes a list of tenants from the committed state.

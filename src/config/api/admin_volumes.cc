@@ -36,12 +36,14 @@ Status validate_size(std::uint64_t size_bytes) {
 class VolumeCreation {
  public:
   VolumeCreation(const AdminContext& context, admin::CreateVolumeRequest request, NameRange names,
-                 std::optional<proto::VolumeParent> parent, SharedProgress progress)
+                 std::optional<proto::VolumeParent> parent, SharedProgress progress,
+                 AdmissionCheck check_admission)
       : context_(context),
         request_(std::move(request)),
         names_(std::move(names)),
         parent_(std::move(parent)),
         progress_(std::move(progress)),
+        check_admission_(std::move(check_admission)),
         start_time_(zone_.get_time()) {}
 
   // Refuses a request that would fail halfway.
@@ -60,6 +62,9 @@ class VolumeCreation {
       progress_time_ = zone_.get_time();
       if (!are_names_released_) {
         return std::nullopt;
+      }
+      if (!progress_->may_have_effect()) {
+        CATENA_RETURN_IF_ERROR(check_admission_());
       }
     }
     while (!pending_.empty() && is_finished(pending_.front())) {
@@ -193,6 +198,7 @@ class VolumeCreation {
   NameRange names_;
   std::optional<proto::VolumeParent> parent_;
   SharedProgress progress_;
+  AdmissionCheck check_admission_;
   // The earlier attempts have created the names below this index, even those that are gone by now.
   std::uint64_t first_new_index_ = progress_->get_state().finished_name_count();
   bool are_names_released_ = false;
@@ -359,13 +365,15 @@ Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volu
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
                                              admin::CreateVolumeRequest request,
                                              const SharedProgress& progress,
+                                             AdmissionCheck check_admission,
                                              const std::optional<proto::VolumeParent>& parent) {
   CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
   if (progress->has_effect()) {
     if (request.incomplete()) {
       names.name = make_incomplete_name(request.name(), request.request_id());
     }
-    return VolumeCreation(context, std::move(request), std::move(names), parent, progress);
+    return VolumeCreation(context, std::move(request), std::move(names), parent, progress,
+                          std::move(check_admission));
   }
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
@@ -390,7 +398,8 @@ Result<AdminOperation> start_volume_creation(const AdminContext& context,
     }
     names.name = make_incomplete_name(request.name(), request.request_id());
   }
-  VolumeCreation creation(context, std::move(request), std::move(names), parent, progress);
+  VolumeCreation creation(context, std::move(request), std::move(names), parent, progress,
+                          std::move(check_admission));
   CATENA_RETURN_IF_ERROR(creation.validate());
   return creation;
 }

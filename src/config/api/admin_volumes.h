@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "config/api/admin_context.h"
 #include "config/api/request_progress.h"
 #include "config/common/admin_operation.h"
@@ -27,9 +29,14 @@ Result<const VolumeState*> find_visible_volume(const ZoneView& zone, const std::
 Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volume,
                             TimePoint start_time, std::string_view effect);
 
+// Repeats the checks that admitted a request. A creation calls it in the step that creates its
+// first volume, because other requests may have reached a limit while it waited.
+using AdmissionCheck = std::function<Status()>;
+
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
                                              admin::CreateVolumeRequest request,
                                              const SharedProgress& progress,
+                                             AdmissionCheck check_admission,
                                              const std::optional<proto::VolumeParent>& parent = {});
 Result<AdminOperation> start_volume_update(const AdminContext& context,
                                            const admin::UpdateVolumeRequest& request,

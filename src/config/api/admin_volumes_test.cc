@@ -27,7 +27,8 @@ class VolumeCreationTest : public LeaderFixture {
     request.set_size_bytes(kMiB);
     AdminOperation operation =
         start_volume_creation(leader_.admin_context, request,
-                              RequestProgress::create(catalog_, table_changes_, ""))
+                              RequestProgress::create(catalog_, table_changes_, ""),
+                              [] { return Status(); })
             .value();
     EXPECT_FALSE(operation());
     return operation;

@@ -156,8 +156,10 @@ Status check_unreported_clients(const ChainTable& chains, const VolumeState& vol
                       quote_text(volume.record.volume().spec().name()), reason);
   };
   if (volume.has_unlisted_readers && volume.is_reader_list_full) {
-    return make_refusal(
-        "since its last writer, it has had clients on more gateways than its servers record");
+    return make_refusal(fmt::format(
+        "since its last writer, it has had clients on more gateways than its servers record; stop "
+        "its clients and run `catena volume attach {} GATEWAY`, which resets that record",
+        volume.record.volume().spec().name()));
   }
   CATENA_RETURN_IF_ERROR(check_client_gateways(chains, volume, query_time));
   if (volume.client_report_time > query_time) {

@@ -66,6 +66,9 @@ TEST_F(HttpTest, RequestThatWasNotSentIsUnavailable) {
 }
 
 TEST_F(HttpTest, FirstRequestWithoutFileDescriptorsIsUnavailable) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer's check of an exception's type needs a file descriptor";
+#endif
   start_server(echo_request);
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);

@@ -9,7 +9,8 @@ These fixes were considered and not built:
 |---|---|
 | A port below 1024 | Connected kernels and Cinder's stored attachments keep 7409, and `host start` runs without the capability. |
 | systemd's descriptor store | It covers a crash and a restart, but systemd 252 closes the socket when the unit is stopped. |
-| A socket unit | The port is in the node's file, so `catena init` would have to write units. This is the likely fix. |
+| A socket unit | The port is in the node's file, so `catena init` would have to write units, and the kernel's reconnect would start a gateway that an operator has stopped. |
+| A second service that binds the port with `SO_REUSEPORT` and does not listen | The gateway would need that option too, so two with one address would share its connections instead of failing, and one of 0.3.0 could not start beside it. |
 
 The nftables rule in docs/nvme.md was run in a network namespace: the permitted user's listener answered, another's did not, and a closed port still refused.
 

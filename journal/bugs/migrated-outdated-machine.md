@@ -65,7 +65,8 @@ The head remembers up to 16 such clients, and counts any client of an earlier ep
 have left, as `nbdinfo --size` does. Beside a dead owner it waits 30 s. A head of 0.3.0 holds nothing.
 
 **A regression,** found by an independent tester of the fixes (a model): the held flush at first released a silent owner, as a write does. A revert then succeeded under that running
-machine, although nobody had written. The flush now passes after those 30 s and releases nobody.
+machine, although nobody had written. The flush now passes after those 30 s and releases nobody. Another tester then showed that further flushes kept that silence fresh without asking
+the owner, so a second start took the volume at once after the owner's gateway had returned. A flush that passes now asks too, and an expired silence is tested for 2 s again after a second without a wait.
 
 **Tests.** `test_second_start_cannot_migrate.py`, `ReaderFlushTest`, and the mistake `FLUSH_OF_READER_IS_NOT_HELD` of `ownership.pml`.
 

@@ -32,8 +32,11 @@ void OwnerMonitor::record_wait(const OwnerTable::State& state, TimePoint now) {
     has_answered_ = has_ended_ = false;
     waiters_.clear();
   } else {
+    // An owner outlasts its expiry if only flushes have waited for it, and may have returned since.
+    const Duration stale_age =
+        get_silence() >= kExpiryTimeout ? kMaxCountedInterval : kStaleSilenceAge;
     elapsed_ += std::min(interval, kMaxCountedInterval);
-    if (interval >= kStaleSilenceAge) {
+    if (interval >= stale_age) {
       answer_time_ = std::max(answer_time_, elapsed_ - (kExpiryTimeout - kAccessTimeout));
     }
   }

@@ -316,10 +316,14 @@ OwnershipHandler::Result OwnershipHandler::execute_query(const OwnershipRequest&
   const OwnerTable::State& state = table_.get_state();
   const std::uint64_t number = request.client_number();
   if (request.is_flush() && request.first_access_index() != UINT64_MAX && !has_priority(request) &&
-      !table_.is_outdated(number, request.first_access_index()) && may_have_target(number) &&
-      must_wait_for_owner(request)) {
-    count_probe("chain.flush_held");
-    return OwnershipReply::HELD;
+      !table_.is_outdated(number, request.first_access_index()) && may_have_target(number)) {
+    if (must_wait_for_owner(request)) {
+      count_probe("chain.flush_held");
+      return OwnershipReply::HELD;
+    }
+    if (state.owner.number != 0) {
+      query_owner();  // The monitor has counted this wait, and must hear of the owner's return.
+    }
   }
   if (request.is_flush() && number == state.last_writer.number) {
     set_target_count(state.client_count);

@@ -142,6 +142,33 @@ TEST_F(ReaderFlushTest, IsHeldForThirtySecondsByASilentOwnerAndDoesNotReleaseIt)
   EXPECT_EQ(reply_.owner().client_number(), owner_.client_number());
 }
 
+TEST_F(ReaderFlushTest, KeepsAskingAnOwnerThatItHasPassed) {
+  open_local_client();
+  wait_while_held(reader_, OwnershipRequest::QUERY, 1min);
+  while (receive_owner_query(kHead)) {
+  }
+  constexpr int kFlushCount = 200;
+  wait_while_held(reader_, OwnershipRequest::QUERY, 1min);
+  for (int index = 0; index < kFlushCount; ++index) {
+    get_world().run_for(500ms);
+    ASSERT_EQ(send_flush(), OwnershipReply::OK);
+  }
+  int query_count = 0;
+  while (receive_owner_query(kHead)) {
+    ++query_count;
+  }
+  EXPECT_GE(query_count, kFlushCount);
+}
+
+TEST_F(ReaderFlushTest, LeavesNoSilenceThatReleasesTheOwnerWithoutANewQuery) {
+  open_local_client();
+  wait_while_held(reader_, OwnershipRequest::QUERY, 1min);
+  get_world().run_for(1s);
+  const Duration duration = wait_while_held(reader_, OwnershipRequest::ACQUIRE, 1min);
+  EXPECT_GE(duration, OwnerMonitor::kAccessTimeout);
+  EXPECT_LT(duration, 2 * OwnerMonitor::kAccessTimeout);
+}
+
 TEST_F(ReaderFlushTest, IsNotHeldBeforeTheFirstAccessOrWithAHandover) {
   open_local_client();
   const LogIndex first_access_index = reader_.first_access_index();

@@ -2,6 +2,14 @@
 
 A result holds for the commit that it names. No single commit has had all of them. A million seeds now take about 60 core-hours, and have not been run.
 
+## For 0.4.0
+
+| Run | Commit | Result |
+|---|---|---|
+| `spec/check.py --full` | `f81a96cb` | 23 of 25 searches complete with no violation, with up to 28 million states, and all 89 seeded mistakes found. One failed by [an error of the model's monitor](../bugs/ownership-monitor-survived-a-rollback.md), and one [exceeded its memory](../bugs/freshness-search-exceeded-its-memory.md) |
+| Its searches of the models that have changed since: ownership, freshness and deletion | `c2321142` | All 7 complete with no violation, including those two, with up to 32 million states. So are these models' 7 default searches, and all their 45 seeded mistakes are found. The models of the other 18 searches are unchanged |
+| One search of the ownership model beyond those bounds, without client exits | `c2321142` | **A violation**, which needs old disks in the window: [a rollback discards the flush of a migration](../bugs/ownership-monitor-survived-a-rollback.md#beyond-the-bounds-of---full). The same bounds without a rollback have none |
+
 ## For 0.3.0
 
 After `0e96ade0`, the product changed only by the timeout of a starved host in a mass verdict.

@@ -62,17 +62,20 @@ after the switch, whose flushes must succeed.
 The head remembers up to 16 such clients, and counts any client of an earlier epoch as one, so no record or format changes.
 
 **Cost.** A reader that has opened the volume for writing waits up to 60 s in its first flush beside an idle owner, and gets EPERM, if a later client has connected without reading. That may
-have left, as `nbdinfo --size` does. Beside a dead owner it waits 30 s. A head of 0.3.0 holds nothing.
+have left, as `nbdinfo --size` does. A dead owner adds 0.2 s for each disk to a migration's pause, or 2 s if it died after the source's first read. A head of 0.3.0 holds nothing.
 
 **A regression,** found by an independent tester of the fixes (a model): the held flush at first released a silent owner, as a write does. A revert then succeeded under that running
-machine, although nobody had written. The flush now passes after those 30 s and releases nobody. Another tester then showed that further flushes kept that silence fresh without asking
+machine, although nobody had written. The flush now releases nobody. Another tester then showed that further flushes kept that silence fresh without asking
 the owner, so a second start took the volume at once after the owner's gateway had returned. A flush that passes now asks too, and an expired silence is tested for 2 s again after a second without a wait.
 
-**Tests.** `test_second_start_cannot_migrate.py`, `ReaderFlushTest`, and the mistake `FLUSH_OF_READER_IS_NOT_HELD` of `ownership.pml`.
+That tester also showed that waiting 30 s for a silent owner froze every migration of a machine that had restarted after its host's crash and only read a disk, for 30 s for each such disk.
+The wait protected nothing against an owner that returns later. The flush now waits as long as a first access does, and a tenth of that if one has already found the owner silent.
+
+**Tests.** `test_second_start_cannot_migrate.py`, `test_migration_beside_a_dead_owner.py`, `ReaderFlushTest`, and the mistake `FLUSH_OF_READER_IS_NOT_HELD` of `ownership.pml`.
 
 ## What remains
 
-**No live owner at the flush.** Two starts have only read, or the first has closed its socket, or its gateway is silent for 30 s. The second is migrated, and the first then writes and leaves.
+**No live owner at the flush.** Two starts have only read, or the first has closed its socket, or its gateway is silent, or was so within the 20 s for which the head remembers that. The second is migrated, and the first then writes and leaves.
 There is no owner whose release could end a hold, and the gateway sees the same requests if the first is the source and the second a backup.
 Refusing the flush would fail every migration of a machine that has not written since its last one. The expected failure is
 `test_target_of_a_second_start_is_outdated_by_a_first_start_that_had_only_read`.

@@ -11,6 +11,8 @@ constexpr Duration kMaxCountedInterval = 1s;
 constexpr Duration kIdleTimeout = 20s;
 // After this long without a query, the owner gets kAccessTimeout to answer one.
 constexpr Duration kStaleSilenceAge = 5s;
+// For an owner that an earlier first access has found silent. A migrating guest pauses this long.
+constexpr Duration kVoidOwnerTimeout = 200ms;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 constexpr int kRetryDelayDivisor = 4;
@@ -52,6 +54,11 @@ void OwnerMonitor::inherit_silence(Duration silence) {
     answer_time_ =
         std::min(answer_time_, elapsed_ - std::min(silence, kExpiryTimeout - kAccessTimeout));
   }
+}
+
+bool OwnerMonitor::should_pass_flush(bool is_void) const {
+  return has_ended_ ||
+         get_silence() >= (is_void && !has_answered_ ? kVoidOwnerTimeout : kAccessTimeout);
 }
 
 OwnerMonitor::Verdict OwnerMonitor::take_verdict(std::uint64_t client_number) {

@@ -36,6 +36,8 @@ class OwnerMonitor {
   [[nodiscard]] bool should_release(bool never_expires) const {
     return has_ended_ || (!never_expires && get_silence() >= kExpiryTimeout);
   }
+  // Returns whether a flush no longer waits for the owner. `is_void`: its writes have been voided.
+  [[nodiscard]] bool should_pass_flush(bool is_void) const;
   // For a first access. Any verdict but kUnknown ends the client's wait.
   Verdict take_verdict(std::uint64_t client_number);
   // Returns the number of a query that is due now.

@@ -316,14 +316,14 @@ OwnershipHandler::Result OwnershipHandler::execute_query(const OwnershipRequest&
   const OwnerTable::State& state = table_.get_state();
   const std::uint64_t number = request.client_number();
   if (request.is_flush() && request.first_access_index() != UINT64_MAX && !has_priority(request) &&
-      !table_.is_outdated(number, request.first_access_index()) && may_have_target(number)) {
-    if (must_wait_for_owner(request)) {
+      !table_.is_outdated(number, request.first_access_index()) && may_have_target(number) &&
+      state.owner.number != 0) {
+    monitor_.record_wait(state, context_.loop.get_time());
+    if (!monitor_.should_pass_flush(state.acquire_index == 0)) {
       count_probe("chain.flush_held");
       return OwnershipReply::HELD;
     }
-    if (state.owner.number != 0) {
-      query_owner();  // The monitor has counted this wait, and must hear of the owner's return.
-    }
+    query_owner();  // The monitor has counted this wait, and must hear of the owner's return.
   }
   if (request.is_flush() && number == state.last_writer.number) {
     set_target_count(state.client_count);
@@ -331,18 +331,6 @@ OwnershipHandler::Result OwnershipHandler::execute_query(const OwnershipRequest&
     append_tag(OwnerTag{.kind = RecordKind::kBarrier});
   }
   return OwnershipReply::OK;
-}
-
-bool OwnershipHandler::must_wait_for_owner(const OwnershipRequest& request) {
-  const OwnerTable::State& state = table_.get_state();
-  if (state.owner.number == 0) {
-    return false;
-  }
-  monitor_.record_wait(state, context_.loop.get_time());
-  if (request.table_version() == state.version) {
-    monitor_.inherit_silence(std::chrono::milliseconds(request.owner_silence_ms()));
-  }
-  return !monitor_.should_release(state.owner_never_expires != 0);
 }
 
 void OwnershipHandler::add_idle_client(std::uint64_t client_number) {
@@ -378,11 +366,15 @@ OwnershipHandler::Result OwnershipHandler::execute_acquire(const OwnershipReques
       count_probe("chain.outdated_client_refused");
       return OwnershipReply::OUTDATED;
     }
-    if (must_wait_for_owner(request)) {
-      count_probe("chain.acquisition_held");
-      return OwnershipReply::HELD;
-    }
     if (state.owner.number != 0) {
+      monitor_.record_wait(state, context_.loop.get_time());
+      if (request.table_version() == state.version) {
+        monitor_.inherit_silence(std::chrono::milliseconds(request.owner_silence_ms()));
+      }
+      if (!monitor_.should_release(state.owner_never_expires != 0)) {
+        count_probe("chain.acquisition_held");
+        return OwnershipReply::HELD;
+      }
       release_owner();
     }
   }

@@ -65,8 +65,6 @@ class OwnershipHandler {
   Result execute_acquire(const proto::OwnershipRequest& request);
   Result execute_release(const proto::OwnershipRequest& request);
   Result execute_query(const proto::OwnershipRequest& request);
-  // Counts the wait. Returns false once the volume has no owner, or that has ended or expired.
-  bool must_wait_for_owner(const proto::OwnershipRequest& request);
   void add_idle_client(std::uint64_t client_number);
   // Returns whether a later client may have made no access yet, like the target of a migration.
   [[nodiscard]] bool may_have_target(std::uint64_t client_number) const;

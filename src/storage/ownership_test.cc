@@ -117,7 +117,10 @@ TEST_F(ReaderFlushTest, IsHeldOnlyWhileALaterLocalClientHasMadeNoAccess) {
   EXPECT_EQ(send_flush(), OwnershipReply::OK);
   OwnershipRequest target = open_local_client();
   EXPECT_EQ(send_flush(), OwnershipReply::HELD);
-  wait_while_held(target, OwnershipRequest::ACCESS, 5s);
+  EXPECT_EQ(send(target, OwnershipRequest::ACCESS), OwnershipReply::HELD);
+  answer_query(OwnerQuery::ALIVE);
+  answer_query(OwnerQuery::ALIVE);
+  EXPECT_EQ(send(target, OwnershipRequest::ACCESS), OwnershipReply::OK);
   EXPECT_EQ(send_flush(), OwnershipReply::OK);
 }
 
@@ -134,12 +137,26 @@ TEST_F(ReaderFlushTest, IsHeldAcrossAChainChangeUntilTheOwnerWrites) {
   EXPECT_TRUE(reply_.is_outdated());
 }
 
-TEST_F(ReaderFlushTest, IsHeldForThirtySecondsByASilentOwnerAndDoesNotReleaseIt) {
+TEST_F(ReaderFlushTest, IsHeldForTwoSecondsByASilentOwnerAndDoesNotReleaseIt) {
   open_local_client();
-  EXPECT_GE(wait_while_held(reader_, OwnershipRequest::QUERY, 1min), OwnerMonitor::kExpiryTimeout);
+  EXPECT_GE(wait_while_held(reader_, OwnershipRequest::QUERY, 3s), OwnerMonitor::kAccessTimeout);
   EXPECT_EQ(reply_.result(), OwnershipReply::OK);
   EXPECT_FALSE(reply_.is_outdated());
   EXPECT_EQ(reply_.owner().client_number(), owner_.client_number());
+}
+
+TEST_F(ReaderFlushTest, IsHeldByAVoidOwnerOnlyWhileThatAnswers) {
+  wait_while_held(reader_, OwnershipRequest::ACCESS, 3s);
+  open_local_client();
+  get_world().run_for(1min);
+  EXPECT_LT(wait_while_held(reader_, OwnershipRequest::QUERY, 3s), 500ms);
+
+  while (receive_owner_query(kHead)) {
+  }
+  get_world().run_for(1min);
+  EXPECT_EQ(send_flush(), OwnershipReply::HELD);
+  answer_query(OwnerQuery::ALIVE);
+  EXPECT_GE(wait_while_held(reader_, OwnershipRequest::QUERY, 3s), 1s);
 }
 
 TEST_F(ReaderFlushTest, KeepsAskingAnOwnerThatItHasPassed) {
@@ -162,7 +179,10 @@ TEST_F(ReaderFlushTest, KeepsAskingAnOwnerThatItHasPassed) {
 
 TEST_F(ReaderFlushTest, LeavesNoSilenceThatReleasesTheOwnerWithoutANewQuery) {
   open_local_client();
-  wait_while_held(reader_, OwnershipRequest::QUERY, 1min);
+  for (Duration time{}; time < 2 * OwnerMonitor::kExpiryTimeout; time += 500ms) {
+    get_world().run_for(500ms);
+    send_flush();
+  }
   get_world().run_for(1s);
   const Duration duration = wait_while_held(reader_, OwnershipRequest::ACQUIRE, 1min);
   EXPECT_GE(duration, OwnerMonitor::kAccessTimeout);

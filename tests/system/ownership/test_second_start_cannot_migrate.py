@@ -10,7 +10,7 @@ from ownership_support import (PausedQemu, create_volume, get_arguments, restart
                                start_writer)
 
 # A flush that is not held has its reply within this time, unless the machine is overloaded.
-REPLY_SECONDS = 2
+REPLY_SECONDS = 1
 
 
 @pytest.fixture
@@ -65,6 +65,7 @@ def test_flush_stays_held_after_a_fault(cluster, owner, fault):
         cluster.kill(cluster.get_chain("v")[0])
     else:
         restart_gateway(cluster)
+    require_condition(owner.read_character() == "O", "the owner's read failed")
     require_condition(client.read_data(0), "the read failed")
     cookie = client.handle.aio_flush()
     assert not client.wait_for_reply(cookie, REPLY_SECONDS)

@@ -221,11 +221,16 @@ def stop_joined_members(run: AuditRun, volumes: list[str],
         faults.enter_context(stop_nodes(run, sorted(joined)))
 
 
-def run_lone_member(run: AuditRun, replace_disk: DiskFault, member: str) -> None:
-    """Run `member` alone on a replaced disk. Its volumes must neither answer nor change."""
+def run_lone_member(run: AuditRun, replace_disk: DiskFault, needs_disk_copy: bool) -> None:
+    """Run one member alone on a replaced disk. Its volumes must neither answer nor change."""
     cluster = run.cluster
-    chains = cluster.get_chains()
-    own_chains = [chain for chain in chains.values() if member in chain]
+    own_chains: list[list[str]] = []
+    while not own_chains:  # Rebalancing may have moved all volumes off the chosen member.
+        member = run.choose_chain()[0]
+        if needs_disk_copy:
+            save_snapshots(run, [member])
+        chains = cluster.get_chains()
+        own_chains = [chain for chain in chains.values() if member in chain]
     servers = run.random.choice([run.random.choice(own_chains), cluster.list_nodes("storage")])
     stalled = [name for name, chain in chains.items() if set(chain) <= set(servers)]
     # Restarted gateways and config replicas remember nothing that could expose the old disk.
@@ -255,13 +260,11 @@ def run_lone_member(run: AuditRun, replace_disk: DiskFault, member: str) -> None
 
 
 def run_lone_old_disk(run: AuditRun) -> None:
-    member = run.choose_chain()[0]
-    save_snapshots(run, [member])
-    run_lone_member(run, roll_back_nodes, member)
+    run_lone_member(run, roll_back_nodes, needs_disk_copy=True)
 
 
 def run_lone_empty_disk(run: AuditRun) -> None:
-    run_lone_member(run, wipe_nodes, run.choose_chain()[0])
+    run_lone_member(run, wipe_nodes, needs_disk_copy=False)
 
 
 def change_chains(run: AuditRun) -> None:

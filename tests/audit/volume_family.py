@@ -14,6 +14,7 @@ from typing import Any, Iterator
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from operator_client import AuditError, OperatorClient, wait_until
 from record import BLOCK_SECTORS, SECTOR_BYTES
+from reader_process import ReaderProcess
 from snapshot_clients import CODEC, Client, Guest, NbdClient, NvmeClient
 from snapshot_model import Content, is_valid_snapshot, list_differences
 
@@ -59,8 +60,8 @@ class VolumeFamily:
                                     "--dir", directory)
             self.operator = OperatorClient(run.cluster.binary, directory / "cluster.toml")
         self.volumes = [Volume(self.create_name("root"), [0] * INITIAL_SECTOR_COUNT)]
-        # Some stay connected through reverts, so that a gateway's stale state shows.
-        self.readers: dict[str, NbdClient] = {}
+        # They stay connected through reverts, so that a gateway's stale state shows.
+        self.readers = ReaderProcess()
         self.run_command("volume", "create", self.volumes[0].name, "--tenant", self.tenant,
                          "--size", INITIAL_SECTOR_COUNT * SECTOR_BYTES,
                          repetition_error="already exists")
@@ -90,16 +91,7 @@ class VolumeFamily:
         return self.run.cluster.list_uris()[0].replace("{volume}", export)
 
     def verify_export(self, export: str, content: Content) -> None:
-        uri = self.choose_uri(export)
-        reader = self.readers.setdefault(uri, NbdClient(uri))
-        reader.verify_content(content)
-        # This process is one client of a gateway, and a revert outdates a connected client.
-        if uri == self.get_writer_uri(export):
-            reader.close()
-
-    def close_readers(self) -> None:
-        while self.readers:
-            self.readers.popitem()[1].close()
+        self.readers.verify_content(self.choose_uri(export), content)
 
     @contextlib.contextmanager
     def run_guest(self, volume: Volume, client: Client | None = None) -> Iterator[Guest]:
@@ -165,7 +157,7 @@ class VolumeFamily:
     def resize_volume(self, volume: Volume) -> None:
         if growth := self.choose_growth():
             # NBD tells a client the size only when it connects.
-            self.close_readers()
+            self.readers.close_connections()
             with self.run_guest(volume):
                 self.run_command("volume", "resize", volume.name, "--size",
                                  (len(volume.content) + len(growth)) * SECTOR_BYTES)
@@ -179,7 +171,7 @@ class VolumeFamily:
                     self.operator.run_once("volume", "flatten", volume.name)
 
     def delete_volume(self, volume: Volume) -> None:
-        self.close_readers()
+        self.readers.close_connections()
         # A reader that has lost its connection stays attached while this process runs.
         self.run_command("volume", "delete", volume.name, "--force",
                          repetition_error="does not exist")

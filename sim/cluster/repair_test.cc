@@ -219,6 +219,32 @@ TEST_F(DamageReportTest, SnapshotBlockIsFetchedFromAHolderThatLacksItsLaterVersi
   snapshots.read_snapshots();
 }
 
+// Asking one holder for all lost blocks takes longer than the scrub interval.
+TEST_F(DamageReportTest, FrequentScrubsDoNotKeepADrainFromEnding) {
+  const std::vector<NodeId> chain =
+      start_with_volume({.network = {.minimum_latency = 20ms, .maximum_latency = 20ms}});
+  complete_write(get_sectors(kVolumeBlocks - 1));
+  world_.run_for(1s);
+  for (const NodeId server : chain) {
+    const RangeMap map = load_map(server);
+    for (std::uint64_t block = 0; block < 48; block += 2) {
+      install_extent(server, {block, 1, map.get_version(block) + 1, ExtentKind::kLost});
+    }
+  }
+  execute_admin_request(
+      *cluster_, parse_admin_request("set_setting { key: 'recovery.scrub_interval' value: '1s' }"))
+      .value();
+  world_.run_for(10s);
+  start_drain(chain[2]);
+
+  const auto is_drained = [&] {
+    return !is_member(chain[2]) &&
+           cluster_->get_metadata().find_volume(kVolume)->volume().retained().empty();
+  };
+  EXPECT_TRUE(world_.run_until(is_drained, 5min));
+  EXPECT_EQ(count_lost_volumes(), 1);
+}
+
 // The BudgetMonitor checks each second.
 TEST_F(DamageReportTest, RepairsForAGuestStayWithinTheBudgetInAConfigOutage) {
   const std::vector<NodeId> chain = start_with_volume({.server_bandwidth = kSlowBandwidth});

@@ -29,7 +29,10 @@ void Scrub::select_remaining_blocks() {
   if (get_log().get_scrub_cursor() == ScrubCursor()) {
     get_log().set_scrub_grant_id(get_grant().id());
     get_context().store.scrub_metadata(get_log().get_volume());
-    get_log().clear_repair_sources();
+    // A retained replica stays until it has been asked, which may take longer than scrub_interval.
+    if (get_grant().min_scrub_grant_id() != 0 || get_log().get_activation().retained().empty()) {
+      get_log().clear_repair_sources();
+    }
   }
 }
 

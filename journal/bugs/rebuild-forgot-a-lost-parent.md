@@ -11,6 +11,7 @@ Inferring that from the members' summaries was rejected: a summary may be late, 
 
 **Cost.** One query for each parent after a rebuild.
 
-**What remains.** The record has one range of lost snapshots. If an intact snapshot lies between two lost ones, the clones of only one are reported. The rollback's time and the snapshots' names are not restored.
+**What remains.** The record has one range of lost snapshots. If an intact snapshot lies between two lost ones, the clones of only one are reported.
+That needs no rebuild: the second rollback replaces the range, and the earlier clone is then healthy although it reads `EIO`. The rollback's time and the snapshots' names are not restored.
 
-**Test.** `test_rebuild_forgets_lost_parent.py`.
+**Test.** `test_rebuild_forgets_lost_parent.py`, with the second rollback as an expected failure.

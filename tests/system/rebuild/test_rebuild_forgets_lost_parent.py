@@ -51,3 +51,39 @@ def test_lost_parent_stays_reported(start_cluster, is_rebuilt):
     require_condition(read_first_block(cluster.connect_client("c"), IO_TIMEOUT) == "EIO",
                       "the inherited block is readable")
     assert is_reported, report
+
+
+def clone_and_discard_snapshot(cluster, snapshot, clone):
+    """Restores the stores of the volume `base` from before `snapshot`."""
+    chain = cluster.get_chain("base")
+    wait_for_stamps(cluster)
+    save_stores(cluster, chain)
+    cluster.run_command("snapshot", "create", snapshot)
+    create_separate_clone(cluster, snapshot, clone)
+    wait_for_stamps(cluster)
+    cluster.kill(*chain, *CONFIG_NODES, *GATEWAYS)
+    restore_stores(cluster, chain)
+    cluster.start()
+    require_server_count(cluster, 6)
+    require_condition(
+        wait_until(lambda: cluster.try_command("volume", "confirm", "base", chain[0],
+                                               "--accept-loss"), HEAL_TIMEOUT), "no confirmation")
+    require_condition(cluster.wait_for_health(), "not healthy after the confirmation")
+    require_condition(get_data_loss(cluster, clone), f"no report for clone={clone}")
+
+
+@pytest.mark.open_bug("intact_snapshot")
+@pytest.mark.parametrize("has_intact_snapshot", [True, False], ids=["intact_snapshot", "control"])
+def test_lost_parent_stays_reported_after_a_second_rollback(start_cluster, has_intact_snapshot):
+    cluster = start_cluster(server_count=6,
+                            settings=["recovery.rebalance=false", "failure_timeout=5s"])
+    cluster.run_command("volume", "create", "base", "--size", "1M")
+    write_volume(cluster, "base", make_block("P"))
+    clone_and_discard_snapshot(cluster, "base@first", "c0")
+    if has_intact_snapshot:
+        cluster.run_command("snapshot", "create", "base@intact")
+    clone_and_discard_snapshot(cluster, "base@last", "c1")
+
+    require_condition(read_first_block(cluster.connect_client("c0"), IO_TIMEOUT) == "EIO",
+                      "the inherited block is readable")
+    assert get_data_loss(cluster, "c0"), cluster.run_command("volume", "show", "c0")

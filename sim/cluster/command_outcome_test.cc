@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster/scenario_fixture.h"
+#include "sim/cluster/snapshot_user.h"
 
 namespace catena::sim {
 namespace {
@@ -107,6 +108,33 @@ TEST_P(CommandOutcomeTest, RepetitionAppliesAChangeThatTheChainHasDiscarded) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LeaderChanges, CommandOutcomeTest, testing::Bool());
+
+// The volume's deletion ends the revert with an unknown outcome, and refuses the deletion of a
+// later snapshot. The paused tail then commits the revert, which removes that snapshot.
+TEST_F(ScenarioTest, RevertWithUnknownOutcomeMayRemoveASnapshotWhoseDeletionWasRefused) {
+  const std::vector<NodeId> chain = start_with_volume();
+  GuestVolume& volume = get_guest().get_volume();
+  get_guest().exit();
+  world_.run_for(1s);
+  SnapshotUser snapshots(*cluster_, *workload_);
+  snapshots.create_snapshots();
+  snapshots.create_snapshots();
+  const std::vector<std::uint64_t> ids = snapshots.list_snapshots(volume);
+  world_.run_for(1s);
+  cluster_->get_node(chain[2]).process->get_loop().pause(500ms);
+  // The tail must not get its delete order first.
+  cluster_->get_network().block_link(cluster_->get_metadata_cluster().get_leader(), chain[2]);
+  snapshots.revert_volume(volume, ids[0], /*stops_guests=*/false);
+  world_.run_for(20ms);
+  snapshots.delete_snapshot(volume, ids[1]);
+  world_.run_for(20ms);
+  volume.expected_errors.insert(IoStatus::kDeleted);
+  ASSERT_TRUE(execute_admin_request(
+      *cluster_, parse_admin_request("delete_volume { name: 'v1' force: true }")));
+  world_.run_for(5s);
+  snapshots.wait_until_idle();
+  EXPECT_EQ(cluster_->get_monitor().get_model(1).get_revert_count(), 1);
+}
 
 // The parameter is the number of crashed members.
 class StalledListingTest : public ScenarioTest, public testing::WithParamInterface<std::size_t> {};

@@ -102,8 +102,11 @@ void SnapshotUser::delete_snapshot(GuestVolume& volume, std::uint64_t id) {
                              volume.name, snapshot.name, id),
                  [this, &volume, &snapshot, id](const Result<admin::Response>& response) {
                    if (is_refusal(response) && !snapshot.is_deleted && !snapshot.is_hidden &&
-                       !pending_volumes_.contains(volume.id)) {
+                       !pending_volumes_.contains(volume.id) &&
+                       !outcomes_[volume.id].removable_ids.contains(id)) {
                      outcomes_[volume.id].kept_ids.insert(id);
+                   } else if (!response && !is_refusal(response)) {
+                     outcomes_[volume.id].removable_ids.insert(id);
                    }
                    if (response) {
                      count_probe("sim.snapshot_deleted");
@@ -134,6 +137,13 @@ void SnapshotUser::revert_volume(GuestVolume& volume, std::uint64_t id, bool sto
        revert_count = model.get_revert_count()](const Result<admin::Response>& response) {
         count_probe(response ? "sim.volume_reverted" : "sim.revert_refused");
         outcomes_[volume.id].max_revert_count -= is_refusal(response) ? 1 : 0;
+        if (!response && !is_refusal(response)) {
+          for (const auto& [later_id, later] : model.get_snapshots()) {
+            if (later.index > model.get_snapshots().at(id).index) {
+              outcomes_[volume.id].removable_ids.insert(later_id);
+            }
+          }
+        }
         if (response) {
           require(model.get_revert_count() > revert_count,
                   "snapshot: {} is reported as reverted before that has committed", volume.name);

@@ -43,6 +43,7 @@ class SnapshotUser {
     std::uint64_t max_revert_count = 0;   // One for each command that was not refused.
     std::set<std::string> refused_names;  // Of creations.
     std::set<std::uint64_t> kept_ids;  // Their deletion was refused, and no command has followed.
+    std::set<std::uint64_t> removable_ids;  // By a command that has ended with an unknown outcome.
   };
 
   void check_outcomes(VolumeId id) const;

@@ -529,23 +529,6 @@ TEST_F(ExclusionTest, CrashesInQuickSuccessionOpenOneExclusion) {
   expect_healing_without_loss();
 }
 
-// The last crash is outside the chain. See journal/bugs/late-crash-ends-an-exclusion.md.
-TEST_F(ExclusionTest, KnownIssueCrashOfAnyParticipantLeavesEveryChangeToTheLeader) {
-  start_chain();
-  std::vector<NodeId> other_servers = cluster_->list_nodes(Role::kStorage);
-  std::erase_if(other_servers, [&](NodeId id) { return std::ranges::count(chain_, id) != 0; });
-  cluster_->stop_node(chain_.front(), StopMode::kCrash);
-  cluster_->stop_node(other_servers.front(), StopMode::kCrash);
-  wait_for_notice();
-  const Epoch epoch = cluster_->get_metadata().get_exclusion().epoch();
-  cluster_->stop_node(other_servers.back(), StopMode::kCrash);
-  world_.run_for(100ms);
-  complete_write(kFirstBlock);
-  ASSERT_TRUE(world_.run_until([&] { return !has_exclusion(); }, 2s));
-  EXPECT_GT(get_record().epoch(), epoch);
-  expect_healing_without_loss();
-}
-
 TEST_F(ExclusionTest, ExcludedServerCanBeRemovedAtOnce) {
   start_chain();
   cut_off(kHead);

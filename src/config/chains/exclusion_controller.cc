@@ -27,8 +27,12 @@ constexpr std::size_t kMaxReplicaCount = 4096;  // The same.
 constexpr int kMaxOpenFactor = 8;
 constexpr double kMaxLeaderChangeRate = 2000;
 constexpr Duration kRateInterval = 100ms;
-// Without a further crash. A participant that crashes ends the exclusion.
-constexpr Duration kCrashQuietInterval = 50ms;
+constexpr Duration kCrashQuietInterval = 50ms;  // Without a further crash.
+// The chains of a participant that fails may have to wait for the closure, and an early closure
+// leaves all other chains to the leader. The exclusion stays open if the excluded replicas exceed
+// this multiple of such participants' by as many as the leader changes in about a second.
+constexpr std::uint64_t kLostReplicaFactor = 8;
+constexpr std::uint64_t kLeaderReplicaCount = 8192;
 
 }  // namespace
 
@@ -101,14 +105,28 @@ bool ExclusionController::handle_server_change(const ServerState& server) {
   }
   if (exclusion_.participants.contains(server.id)) {
     count_probe("config.exclusion_lost_participant");
-    closing_time_ = chains_.get_time();
-    is_closing_ = true;
+    if (should_close_early()) {
+      closing_time_ = chains_.get_time();
+      is_closing_ = true;
+    }
     return false;
   }
   postponed_servers_.push_back(server.id);
   unpublished_servers_.push_back(server.id);
   chains_.queue.stop();
   return true;
+}
+
+bool ExclusionController::should_close_early() const {
+  std::uint64_t excluded_replica_count = 0;
+  std::uint64_t lost_replica_count = 0;
+  for (const auto& [id, server] : chains_.health.get_servers()) {
+    if (!is_commandable(server)) {
+      (exclusion_.participants.contains(id) ? lost_replica_count : excluded_replica_count) +=
+          chains_.get_inventory(id).volumes.size();
+    }
+  }
+  return excluded_replica_count <= (kLostReplicaFactor * lost_replica_count) + kLeaderReplicaCount;
 }
 
 void ExclusionController::handle_report(const ServerState& server,

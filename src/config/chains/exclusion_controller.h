@@ -37,6 +37,8 @@ class ExclusionController {
 
   void record_crash(NodeId server);
   void exclude_crashed_servers();
+  // Weighs the chains of the failed participants against those of the excluded servers.
+  [[nodiscard]] bool should_close_early() const;
   void schedule_step(Duration delay);
   void run_step();
   [[nodiscard]] bool is_zone_ready() const;

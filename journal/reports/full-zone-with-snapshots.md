@@ -101,3 +101,11 @@ A sync took a mean of 1.9 ms before the cut. The leader's thread was 57% busy th
 - A fault of the config leader or of a gateway, a power loss of the whole zone, and a store under 9% free.
 - Real guests, tenant credentials, NBD over TLS, trims, reverts and flattening.
 - Leaks after each of the first two faults by itself, and a read-back after the removal of the last six servers, which only `fsck` followed.
+
+## The two fixes on a smaller zone
+
+The questions, written before the run: does a limit on a server's observers lower the traffic of a starved machine, and its guests' latency? Does an exclusion that outlasts two late crashes shorten the stall?
+Both need real processors that saturate, about 100 observers for each server, and more chains than the leader changes in a second. 120 servers with 36,000 volumes on 36 machines have that.
+
+The [traffic fell by a quarter, with no gain in latency](../bugs/probes-overload-a-slow-host.md), and the [median stall fell from 1.4 to 0.6 s](../bugs/late-crash-ends-an-exclusion.md). No read was wrong in these 12 runs, which cost 33 core-hours.
+Every other figure of this entry is from before both fixes.

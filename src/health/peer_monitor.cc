@@ -41,7 +41,7 @@ PeerMonitor::PeerMonitor(EventLoop& loop, Transport& transport, Duration silence
       transport_(transport),
       silence_timeout_(silence_timeout),
       reporter_(std::move(reporter)),
-      tolerance_(silence_timeout / 4),
+      tolerance_(silence_timeout / kUnmeasuredToleranceDivisor),
       payload_(Buffer::allocate(kProbeSize - sizeof(Duration))),
       probe_tokens_(kProbesPerSecond, kProbeBurst, loop.get_time()),
       start_time_(loop.get_time()),
@@ -71,6 +71,10 @@ void PeerMonitor::set_policy(const proto::HealthPolicy& policy) {
   }
 }
 
+bool PeerMonitor::is_zone_starved() const {
+  return tolerance_ > silence_timeout_ / kUnmeasuredToleranceDivisor;
+}
+
 Duration PeerMonitor::get_tick_interval() const {
   return std::min(tolerance_ / kTicksPerTolerance, kMaxTickInterval);
 }
@@ -91,7 +95,8 @@ PeerMonitor::Peer& PeerMonitor::get_peer(NodeId server) {
 void PeerMonitor::probe_peer(NodeId server) {
   Peer& peer = get_peer(server);
   if (!peer.next_probe_time) {
-    peer.next_probe_time = peer.send_time + (tolerance_ / kTicksPerTolerance);
+    peer.next_probe_time =
+        peer.send_time + (peer.is_throttled ? kEvidenceLifetime : tolerance_ / kTicksPerTolerance);
   }
   send_due_probe(server, peer, peer.request_time);
   request_tick(get_due_time(peer, peer.request_time));
@@ -155,6 +160,7 @@ void PeerMonitor::handle_message(NodeId sender, MessageType type, const Buffer& 
     peer.echo_round_trip = now - std::clamp(*send_time, 0ns, now);
     peer.echo_wait_start = *send_time < peer.send_time ? std::optional(now) : std::nullopt;
   } else if (peer.probe_start) {
+    peer.is_throttled = body.size() == kProbeThrottle.size() && now >= peer.test_end;
     finish_probe(peer, now);
     report_changes(now);
   }
@@ -335,7 +341,7 @@ void PeerMonitor::finish_probe(Peer& peer, Duration now) {
   }
   peer.next_probe_time.reset();
   if (peer.probe_interval > 0ns && now - peer.request_time < kEvidenceLifetime &&
-      !are_repeats_suspended()) {
+      !peer.is_throttled && !are_repeats_suspended()) {
     // Fixed intervals can add up to the period of a peer's pauses, and then miss every one.
     const Duration jitter(loop_.get_random() % (peer.probe_interval / 2).count());
     peer.next_probe_time = peer.send_time + peer.probe_interval - jitter;

@@ -27,10 +27,13 @@ class PeerMonitor {
 
   void set_policy(const proto::HealthPolicy& policy);
   [[nodiscard]] Duration get_tolerance() const { return tolerance_; }
+  // Returns whether guests usually wait so long that the leader keeps late servers in their chains.
+  [[nodiscard]] bool is_zone_starved() const;
   // Returns how often a caller must look for late requests.
   [[nodiscard]] Duration get_tick_interval() const;
 
-  // Probes `server` now, and again for as long as it answers late.
+  // Probes `server` now, and again for as long as it answers late. A server that has answered with
+  // kProbeThrottle gets one probe, kEvidenceLifetime after the last.
   void probe_peer(NodeId server);
   // Probes `server` whenever it is silent, for one silence timeout. Returns false if it was watched
   // already. If not, it counts as silent for `wait`.
@@ -68,6 +71,7 @@ class PeerMonitor {
     Duration send_time = Duration::min() / 2;
     std::optional<Duration> next_probe_time;
     Duration probe_interval{};
+    bool is_throttled = false;  // By the answer to the last probe. A test ignores that.
 
     // A probe starts with its send time, and the first of its two answers is an echo.
     std::optional<Duration> echo_wait_start;

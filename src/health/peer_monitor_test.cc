@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "health/probe_messages.h"
 #include "health/report_timing.h"
 #include "sim/runtime/process.h"
 #include "wire/message_type.h"
@@ -161,18 +162,23 @@ TEST_F(PeerMonitorTest, UnansweredProbeIsRepeated) {
   EXPECT_EQ(transport_.message_count, message_count + 1);
 }
 
-// In a full zone, a server's observers are its 64 neighbors and the threads of the gateways that
-// use its 200 volumes. See journal/bugs/probes-overload-a-slow-host.md.
-TEST_F(PeerMonitorTest, KnownIssueLateServerGetsMoreProbesThanRecords) {
-  constexpr int kObserverCount = 64 + 120;
-  constexpr int kRecordRate = 500;  // Of a server, at 150,000 writes/s in the zone.
-  constexpr Duration kRoundTrip = 50ms;
-  set_tolerance(500ms);
-  transport_.message_count = 0;
-  for (Duration elapsed{}; elapsed < 10s; elapsed += kRoundTrip) {
-    answer_probe(kSuspect, kRoundTrip);
-  }
-  EXPECT_GT(kObserverCount * transport_.message_count / 10, kRecordRate);
+TEST_F(PeerMonitorTest, ThrottledObserverProbesOnceASecondUnlessItTestsThePeer) {
+  const auto count_probes = [this] {
+    transport_.message_count = 0;
+    for (int index = 0; index < 20; ++index) {
+      monitor_.probe_peer(kSuspect);
+      world_.run_for(45ms);
+      monitor_.handle_message(kSuspect, MessageType::kPong, Buffer::copy_from(kProbeThrottle));
+    }
+    return transport_.message_count;
+  };
+  EXPECT_EQ(count_probes(), 1);
+  EXPECT_EQ(count_probes(), 1);
+  world_.run_for(500ms);
+  proto::HealthPolicy policy;
+  policy.add_tested_servers()->set_server(std::to_underlying(kSuspect));
+  monitor_.set_policy(policy);
+  EXPECT_GT(count_probes(), 10);
 }
 
 TEST_F(PeerMonitorTest, SilentPeerIsProbedForAsLongAsItCountsAsUnreachable) {

@@ -6,6 +6,9 @@
 
 namespace catena {
 
+// The tolerance is this fraction of the failure timeout in a zone with too few requests to measure
+// it. A zone with a higher one counts as starved.
+inline constexpr int kUnmeasuredToleranceDivisor = 4;
 // An observer repeats its report this often while some peer lags.
 inline constexpr Duration kHealthReportInterval = 250ms;
 // A late request, a late probe or a report of one is evidence for this long.

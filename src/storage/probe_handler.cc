@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/probe.h"
 #include "health/probe_messages.h"
 
 namespace catena {
@@ -13,10 +14,18 @@ void answer_probe(ReplicaTable& table, NodeId sender, const Buffer& body) {
   }
   Transport& transport = table.get_context().transport;
   transport.send(sender, Lane::kData, MessageType::kPong, {}, body);
+  ByteSpan answer;
+  // Elsewhere a verdict soon ends the probes, and fewer of them would delay it.
+  if (table.get_peer_monitor().is_zone_starved() &&
+      !table.get_observer_limit().admit_observer(sender, table.get_context().loop.get_time())) {
+    count_probe("storage.observer_throttled");
+    answer = kProbeThrottle;
+  }
   table.get_context().store.wait_for_hung_reads(
-      table.get_context().lifetime.guard([&table, &transport, sender] {
-        table.exercise_disk(
-            [&transport, sender] { transport.send(sender, Lane::kData, MessageType::kPong, {}); });
+      table.get_context().lifetime.guard([&table, &transport, sender, answer] {
+        table.exercise_disk([&transport, sender, answer] {
+          transport.send(sender, Lane::kData, MessageType::kPong, answer);
+        });
       }));
 }
 

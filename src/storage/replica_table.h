@@ -9,6 +9,7 @@
 
 #include "chain/block_server.h"
 #include "chain/replica.h"
+#include "health/observer_limit.h"
 #include "health/peer_monitor.h"
 #include "storage/config_link.h"
 #include "storage/disk_stamper.h"
@@ -50,6 +51,7 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   [[nodiscard]] bool has_active_replica() const;
   [[nodiscard]] ChainContext& get_context() { return context_; }
   [[nodiscard]] BlockServer& get_block_server() { return block_server_; }
+  [[nodiscard]] ObserverLimit& get_observer_limit() { return observer_limit_; }
   [[nodiscard]] ExclusionParticipant& get_exclusion() { return exclusion_; }
 
   void start_ticks(VolumeId volume) override;
@@ -81,6 +83,7 @@ class ReplicaTable final : public ReplicaHost, private DiskStamper::Host {
   ChainContext context_;
   ConfigLink& config_link_;
   PeerMonitor peer_monitor_;
+  ObserverLimit observer_limit_;
   BlockServer block_server_;
 
   std::map<VolumeId, std::unique_ptr<Replica>> owned_replicas_;

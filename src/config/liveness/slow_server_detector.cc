@@ -20,7 +20,6 @@ namespace {
 // The tolerance stays within these fractions of the failure timeout.
 constexpr int kMinToleranceDivisor = 25;
 constexpr int kMaxToleranceDivisor = 2;
-constexpr int kUnmeasuredToleranceDivisor = 4;  // For a zone with too few requests to measure.
 // In failure timeouts.
 constexpr int kUnmeasuredVerdictDelay = 3;
 constexpr int kMaxThreshold = 8;

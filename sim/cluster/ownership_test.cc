@@ -396,6 +396,21 @@ TEST_F(OwnershipTest, FormatGateKeepsTheWriterTheFencesAndTheWritesInTransit) {
   EXPECT_EQ(writer.get_last_status(), IoStatus::kOk);
 }
 
+// The blocked link holds the first copy of the write, and the head refuses a relayed one.
+TEST_F(OwnershipTest, FencedWriteOfFormat2StaysRefusedAfterAnAttachment) {
+  start_owner({.initial_format = Format::k2});
+  ASSERT_EQ(write_block(start_guest(1)), IoStatus::kOk);
+  cluster_->get_network().block_link(kFirstGateway, get_chain().front());
+  ASSERT_EQ(write_block(get_owner(), 2s), IoStatus::kNotOwner);
+  ASSERT_EQ(write_block(get_guest(1)), IoStatus::kOk);
+  workload_->attach_volume(get_owner());
+  workload_->wait_until_idle("attachment");
+  cluster_->get_network().heal();
+  world_.run_for(1s);
+  EXPECT_EQ(read_sectors(get_owner()), IoStatus::kOk);
+  EXPECT_EQ(write_block(get_owner()), IoStatus::kOk);
+}
+
 // The parameter is the number of records that the head sends before it fails.
 class InterruptedAcquisitionTest : public OwnershipTest, public testing::WithParamInterface<int> {};
 

@@ -384,8 +384,11 @@ void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
                                 status == ReplyStatus::kFormatChanged ||
                                 status == ReplyStatus::kFenced;
   const std::pair key(queued.request.request_number, queued.request.session_token);
-  if (status != ReplyStatus::kRetryLater && !depends_on_table &&
-      rejections_.emplace(key, status).second) {
+  // An attachment can lift the fence of a session, which keeps its token. After kNotOwner and
+  // kFormatChanged, the gateway uses another token or acquire_index.
+  const bool is_final =
+      status == ReplyStatus::kFenced || (status != ReplyStatus::kRetryLater && !depends_on_table);
+  if (is_final && rejections_.emplace(key, status).second) {
     rejection_order_.push_back(key);
     if (rejection_order_.size() > kMaxRejectionCount) {
       rejections_.erase(rejection_order_.front());

@@ -99,7 +99,10 @@ void UserActions::confirm_unstamped_witnesses(NodeId victim) {
         cluster_, parse_admin_request(fmt::format("explain_volume {{ name: '{}' }}", name)),
         [=, this](const Result<admin::Response>& response) {
           const std::string reason = response ? response->explanation().reason() : "";
-          if (reason.contains("may hold") &&
+          const bool is_unproven =
+              reason.contains("may hold") ||
+              reason.contains(fmt::format("{} has found its last writes damaged", victim));
+          if (is_unproven &&
               (reason.contains("waiting for the original disk") ||
                (is_removed && reason.contains(fmt::format("waiting for {}", victim))))) {
             count_probe("sim.unstamped_witness_confirmed");

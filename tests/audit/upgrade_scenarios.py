@@ -8,7 +8,7 @@ from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from operator_client import wait_until
 from transient_faults import record_fault, stop_nodes
 
-CURRENT_FORMAT = 3
+CURRENT_FORMAT = 4
 NODES_PER_STEP = 3
 MIXED_VERSION_SCENARIOS = [
     scenarios.kill_cluster, scenarios.wipe_two_members, scenarios.wipe_survivor,

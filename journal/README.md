@@ -119,6 +119,7 @@ Measurements and reviews of the whole system.
 - [assumptions-review](reports/assumptions-review.md): Review of the assumptions about other software
 - [baseline](reports/baseline.md): Baseline
 - [caveats-review](reports/caveats-review.md): Review of the documented caveats
+- [contradictions-in-the-documents](reports/contradictions-in-the-documents.md): Contradictions in the documents
 - [cost-of-the-fixes-of-0.4.0](reports/cost-of-the-fixes-of-0.4.0.md): What the first fixes of 0.4.0 cost together
 - [cost-of-the-fixes](reports/cost-of-the-fixes.md): What the fixes of 0.2.1 cost on the I/O path
 - [damage-with-snapshots-and-clones](reports/damage-with-snapshots-and-clones.md): The simulator's damage and full-disk phases with snapshots and clones
@@ -126,8 +127,9 @@ Measurements and reviews of the whole system.
 - [design-review](reports/design-review.md): Design review
 - [drills-at-d712349](reports/drills-at-d712349.md): The drills on one machine at `d712349`
 - [figures-of-0.3.0](reports/figures-of-0.3.0.md): Measuring 0.3.0 beside Ceph
-- [figures-of-earlier-releases](reports/figures-of-earlier-releases.md): The figures of 0.1.0 and 0.2.0
+- [figures-of-earlier-releases](reports/figures-of-earlier-releases.md): The figures of earlier releases
 - [full-zone-of-0.4.0](reports/full-zone-of-0.4.0.md): The full zone with 0.3.0 and 0.4.0
+- [full-zone-with-snapshots](reports/full-zone-with-snapshots.md): The full zone with tenants, snapshots and three faults
 - [independent-check-of-0.3.0](reports/independent-check-of-0.3.0.md): The independent check of version 0.3.0
 - [independent-check](reports/independent-check.md): An independent check of the promises
 - [long-checks](reports/long-checks.md): Results of the checks that `make test` does not run
@@ -136,6 +138,7 @@ Measurements and reviews of the whole system.
 - [promise-3-on-separate-machines](reports/promise-3-on-separate-machines.md): Promise 3 and a power loss on separate machines
 - [review-of-changed-checks-2](reports/review-of-changed-checks-2.md): Second review of changed checks
 - [review-of-changed-checks-3](reports/review-of-changed-checks-3.md): Third review of changed checks
+- [review-of-changed-checks-4](reports/review-of-changed-checks-4.md): Fourth review of changed checks
 - [review-of-changed-checks](reports/review-of-changed-checks.md): Review of changed checks
 - [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release
 - [separate-machines](reports/separate-machines.md): From one machine to the full zone
@@ -143,6 +146,7 @@ Measurements and reviews of the whole system.
 - [snapshot-figures](reports/snapshot-figures.md): What snapshots and clones cost, on an idle machine
 - [snapshots-under-faults](reports/snapshots-under-faults.md): Snapshots, clones and exclusions under faults
 - [store-real-size](reports/store-real-size.md): The store at real size
+- [tests-of-the-known-issues](reports/tests-of-the-known-issues.md): The tests of the known issues
 - [where-the-time-goes](reports/where-the-time-goes.md): Where the time goes in the full zone
 
 ## Bugs
@@ -164,6 +168,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [attach-fenced-its-client](bugs/attach-fenced-its-client.md): `volume attach` fenced the only client of the gateway that it named
 - [attach-missed-client](bugs/attach-missed-client.md): `volume attach` missed a client that connected in a partition
 - [attach-selected-lost-client](bugs/attach-selected-lost-client.md): `volume attach` selected a remote client that no longer existed
+- [audit-scenarios-outside-ci](bugs/audit-scenarios-outside-ci.md): Faults of the audit itself
 - [backfill-from-a-discarded-state](bugs/backfill-from-a-discarded-state.md): A replica that was backfilled from a discarded state passed as merely behind
 - [backlog-starvation](bugs/backlog-starvation.md): A connection's first write waited for as long as a sibling read
 - [blank-disk-outdated-the-original](bugs/blank-disk-outdated-the-original.md): A missed server's blank disk made its original stale
@@ -181,6 +186,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [cinder-cleanup-deleted-next-attempt](bugs/cinder-cleanup-deleted-next-attempt.md): The cleanup of a failed creation deleted an available volume
 - [cinder-connections-shared-an-export](bugs/cinder-connections-shared-an-export.md): Connections of one host inherited or ended each other's export
 - [cinder-crash-left-an-export](bugs/cinder-crash-left-an-export.md): The export of a crashed Cinder service blocked its volume
+- [cinder-detach-left-an-export](bugs/cinder-detach-left-an-export.md): A detached host could still write
 - [cinder-disagreed-after-stall](bugs/cinder-disagreed-after-stall.md): Cinder recorded a failure for a change that took effect
 - [cinder-sparse-copy](bugs/cinder-sparse-copy.md): The driver allowed a sparse copy through encryption
 - [cinder-update-leaked-an-export](bugs/cinder-update-leaked-an-export.md): An attachment that was updated to another host leaked its export
@@ -192,8 +198,10 @@ The symptom, the cause and the fix, or why there is none yet.
 - [close-after-disconnect](bugs/close-after-disconnect.md): Requests before `NBD_CMD_DISC` were dropped
 - [closure-stalled-clones](bugs/closure-stalled-clones.md): A config outage during the deletion of a parent stalled its clones
 - [cold-zone](bugs/cold-zone.md): The first seconds of a drill on one machine were slow
+- [command-check-ignored-unknown-outcomes](bugs/command-check-ignored-unknown-outcomes.md): The simulator blamed a refused deletion for the effect of a revert
 - [command-outcome](bugs/command-outcome.md): A command's answer and its effect differed
 - [commits-during-a-checkpoint](bugs/commits-during-a-checkpoint.md): The log in etcd exceeded its bound after a slow checkpoint
+- [concurrent-clones-exceeded-volume-limit](bugs/concurrent-clones-exceeded-volume-limit.md): Concurrent clones passed a tenant's limit of volumes
 - [concurrent-exports](bugs/concurrent-exports.md): Two exports to one path both succeeded
 - [confirmation-without-resumption](bugs/confirmation-without-resumption.md): `volume confirm` said that a volume resumes while it still waited
 - [cookie-base](bugs/cookie-base.md): An older remote TLS client overwrote the current writer
@@ -208,8 +216,10 @@ The symptom, the cause and the fix, or why there is none yet.
 - [damage-in-joined-range](bugs/damage-in-joined-range.md): New damage inside a joined range counted as already asked for
 - [damaged-replica-filled-the-spare-server](bugs/damaged-replica-filled-the-spare-server.md): A former copy with lost map pages kept its volume at two copies
 - [damaged-uncommitted-record](bugs/damaged-uncommitted-record.md): Bit flips that shortened two logs
+- [dashboard-broke-words](bugs/dashboard-broke-words.md): The dashboard's volume list broke words at 1,280 pixels
 - [dashboard-hides-the-worst-volume](bugs/dashboard-hides-the-worst-volume.md): The dashboard hid the worst volume, and compared a rate with the wrong budget
 - [deadline-in-maintenance](bugs/deadline-in-maintenance.md): Maintenance missed a deadline
+- [deadline-of-a-preserved-replica](bugs/deadline-of-a-preserved-replica.md): A preserved replica made the heal deadline count as missed
 - [deadline-of-volumes-that-await-the-operator](bugs/deadline-of-volumes-that-await-the-operator.md): `status` promised a heal for volumes that wait for the operator
 - [decreasing-usage-totals](bugs/decreasing-usage-totals.md): Billing totals decreased after a deletion
 - [delayed-connection](bugs/delayed-connection.md): A delayed connection outranked a later client, or started fenced
@@ -257,6 +267,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [exclusion-sealed-healthy-chain](bugs/exclusion-sealed-healthy-chain.md): An outdated exclusion notice stopped a healthy chain
 - [exhausted-store-newest-first](bugs/exhausted-store-newest-first.md): A store that 0.3.0 had filled stayed full if its snapshots were deleted newest first
 - [exited-client-outdated-successor](bugs/exited-client-outdated-successor.md): The requests of an exited client outdated its successor
+- [explain-blamed-space](bugs/explain-blamed-space.md): `volume explain` blamed space beside an empty server
 - [export-age-uses-wall-clock](bugs/export-age-uses-wall-clock.md): An export's age depended on the gateway's wall clock
 - [export-from-other-cluster](bugs/export-from-other-cluster.md): An export returned another cluster's volume
 - [export-of-resized-volume](bugs/export-of-resized-volume.md): An export held half of a resized volume
@@ -273,6 +284,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [faulty-source-blamed-joiners](bugs/faulty-source-blamed-joiners.md): Draining a cut-off server held down the healthy ones
 - [fence-across-rollback](bugs/fence-across-rollback.md): A rollback that removed a fence
 - [fence-of-a-missing-gateway](bugs/fence-of-a-missing-gateway.md): A fence that only a missing gateway knew
+- [fenced-write-took-effect-after-an-attachment](bugs/fenced-write-took-effect-after-an-attachment.md): A refused write took effect after `volume attach`, in format 2
 - [flattenings-kept-their-bandwidth](bugs/flattenings-kept-their-bandwidth.md): Flattenings stopped each other, and filled the reserve
 - [flush-after-lost-writes](bugs/flush-after-lost-writes.md): A flush succeeded after the client's writes were gone
 - [forced-export-of-a-written-volume](bugs/forced-export-of-a-written-volume.md): Replacing a backup accepted a volume that was being written
@@ -284,6 +296,8 @@ The symptom, the cause and the fix, or why there is none yet.
 - [former-copy-deleted-unverified](bugs/former-copy-deleted-unverified.md): A former copy was deleted beside members that nobody had read
 - [former-name-opened-renamed-volume](bugs/former-name-opened-renamed-volume.md): A former name opened the renamed volume
 - [frequent-pauses](bugs/frequent-pauses.md): A server that paused every two seconds stayed in its chains
+- [frequent-scrubs-restarted-the-repair](bugs/frequent-scrubs-restarted-the-repair.md): Frequent scrubs kept lost blocks unreported, and a former replica undeleted
+- [freshness-search-exceeded-its-memory](bugs/freshness-search-exceeded-its-memory.md): The largest search of the freshness model exceeded its memory
 - [fsck-omitted-findings](bugs/fsck-omitted-findings.md): `fsck` passed a destroyed block 0, and lost its report to one bad store
 - [full-member-with-a-late-status](bugs/full-member-with-a-late-status.md): The last step of a move recorded a full member as partial
 - [full-store-outside-its-chain](bugs/full-store-outside-its-chain.md): A store that 0.3.0 has filled stays full if it has left its chain (open)
@@ -298,7 +312,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [half-open-connection](bugs/half-open-connection.md): A reset of one end of a TLS connection changed who may write
 - [handover-lapsed](bugs/handover-lapsed.md): A handover did not let the next write through
 - [head-restart-in-partition](bugs/head-restart-in-partition.md): The newest client was fenced after its head had restarted
-- [heal-deadline-omits-trims](bugs/heal-deadline-omits-trims.md): The heal deadline counts no trims above a snapshot (open)
+- [heal-deadline-omits-trims](bugs/heal-deadline-omits-trims.md): The heal deadline counted no trims above a snapshot
 - [heal-deadline-that-cannot-be-met](bugs/heal-deadline-that-cannot-be-met.md): The status kept a heal deadline that it could not meet
 - [healthy-end-of-failed-link](bugs/healthy-end-of-failed-link.md): The healthy end of a failed link was evicted
 - [held-down-last-resort](bugs/held-down-last-resort.md): A write waited beside a server that was held down
@@ -332,9 +346,11 @@ The symptom, the cause and the fix, or why there is none yet.
 - [inventory-false-override](bugs/inventory-false-override.md): A host's `nbd_loopback = false` was ignored
 - [joined-lost-ranges](bugs/joined-lost-ranges.md): The advice for lost blocks destroyed intact ones
 - [lag-from-before-a-return](bugs/lag-from-before-a-return.md): A returning server was convicted for its outage
+- [large-metadata-backup](bugs/large-metadata-backup.md): A metadata backup of over 16 MiB could not be restored
 - [lasting-hot-volume](bugs/lasting-hot-volume.md): A hot volume's servers were dropped as slow
 - [lasting-slow-server](bugs/lasting-slow-server.md): The scheduler waited for ever for a slow server
 - [late-and-false-verdicts](bugs/late-and-false-verdicts.md): Open: late verdicts on a hang, and verdicts on healthy servers
+- [late-crash-ends-an-exclusion](bugs/late-crash-ends-an-exclusion.md): One late crash leaves a power loss's chain changes to the leader
 - [late-deadline-warning](bugs/late-deadline-warning.md): The status reported a missed heal deadline only afterwards
 - [late-etcd-founders-wait-for-each-other](bugs/late-etcd-founders-wait-for-each-other.md): Two late founders of five etcd members waited for each other
 - [late-flatten-steps](bugs/late-flatten-steps.md): Late flattening steps filled three servers to 100%
@@ -362,6 +378,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [message-sizes](bugs/message-sizes.md): Messages that outgrew their limit
 - [metadata-overflow](bugs/metadata-overflow.md): Writes and trims exhausted a store's metadata areas
 - [migrated-outdated-machine](bugs/migrated-outdated-machine.md): Migrating an outdated machine let it write again
+- [misleading-limits-and-refusals](bugs/misleading-limits-and-refusals.md): Two refusals named no remedy, and two limits were documented wrongly
 - [misleading-status](bugs/misleading-status.md): Status that misled an operator
 - [missed-blocks-after-an-election](bugs/missed-blocks-after-an-election.md): The drill failed `copied_bytes` because the config leader had changed
 - [missed-revocations](bugs/missed-revocations.md): A revoked credential outlasted 1,024 later revocations
@@ -376,7 +393,8 @@ The symptom, the cause and the fix, or why there is none yet.
 - [new-copy-backoff](bugs/new-copy-backoff.md): A copy waited up to 256 s after a partition had healed
 - [no-alert-after-rebuild](bugs/no-alert-after-rebuild.md): Two critical states after a rebuild raised no alert
 - [not-found-after-timeout](bugs/not-found-after-timeout.md): The revocation of a mistyped identity exited 0
-- [nvme-host-limits](bugs/nvme-host-limits.md): Three open faults of an NVMe host
+- [nvme-host-limits](bugs/nvme-host-limits.md): Two open faults of an NVMe host
+- [nvme-mount-at-shutdown](bugs/nvme-mount-at-shutdown.md): A shutdown lost the cache of a file system on an NVMe export
 - [nvme-waits-exceeded-timeout](bugs/nvme-waits-exceeded-timeout.md): Waits of NVMe commands outlasted Linux's timeout
 - [offsets-of-lost-writes](bugs/offsets-of-lost-writes.md): A block whose last write is lost reads as older data
 - [old-disks](bugs/old-disks.md): Old disks that discarded acknowledged writes
@@ -392,11 +410,16 @@ The symptom, the cause and the fix, or why there is none yet.
 - [oversized-lookup](bugs/oversized-lookup.md): Long export names aborted a gateway or all config replicas
 - [overwrite-counted-as-growth](bugs/overwrite-counted-as-growth.md): An overwrite counted as a copy's progress, and recovery entered the reserve
 - [overwrite-credit](bugs/overwrite-credit.md): Credit for overwrites was spent on new blocks
+- [ownership-monitor-survived-a-rollback](bugs/ownership-monitor-survived-a-rollback.md): The ownership model's monitor remembered a write that a rollback had discarded
 - [page-joins-evicted-before-their-turn](bugs/page-joins-evicted-before-their-turn.md): Page joins that were evicted before their turn
 - [pause-at-resize](bugs/pause-at-resize.md): A domain paused at `volume resize --reconnect`
 - [paused-tls-client](bugs/paused-tls-client.md): A paused TLS client lost its connection
 - [polling-of-exited-clients](bugs/polling-of-exited-clients.md): A gateway polled for every volume that it had ever served
+- [possible-loss-check-missed-joining-servers](bugs/possible-loss-check-missed-joining-servers.md): The simulator took a true possible loss for a false one
+- [preserved-replica-stopped-rebalancing](bugs/preserved-replica-stopped-rebalancing.md): A preserved replica stopped the rebalancing of the whole zone
 - [probe-aliasing](bugs/probe-aliasing.md): Probes missed a server's periodic pauses
+- [probes-overload-a-slow-host](bugs/probes-overload-a-slow-host.md): Probes triple the traffic of a slow host
+- [process-left-a-paused-gateway](bugs/process-left-a-paused-gateway.md): A process that left a paused gateway stayed outdated
 - [proxy-close](bugs/proxy-close.md): An orderly close lifted the fence of a remote TLS client
 - [races-in-tests](bugs/races-in-tests.md): Tests that failed now and then
 - [raised-hold-down](bugs/raised-hold-down.md): A raised hold-down was reported but ignored
@@ -411,7 +434,9 @@ The symptom, the cause and the fix, or why there is none yet.
 - [rebuild-adopted-former-member](bugs/rebuild-adopted-former-member.md): A rebuild without --force continued from a former member
 - [rebuild-deleted-a-volume-in-use](bugs/rebuild-deleted-a-volume-in-use.md): A later rebuild deleted a volume that had served since
 - [rebuild-deleted-moved-volume](bugs/rebuild-deleted-moved-volume.md): A second rebuild deleted a volume that had moved
+- [rebuild-forgot-a-lost-parent](bugs/rebuild-forgot-a-lost-parent.md): A rebuild forgot that a clone's parent snapshot is lost
 - [rebuild-restored-deleted-volume](bugs/rebuild-restored-deleted-volume.md): A deleted volume reappeared after a rebuild
+- [rebuild-undid-a-confirmed-renaming](bugs/rebuild-undid-a-confirmed-renaming.md): A rebuild undid a confirmed renaming or protection
 - [recorded-members-are-not-the-chain](bugs/recorded-members-are-not-the-chain.md): Guards took the recorded members for the chain
 - [recovery-ignores-snapshot-slots](bugs/recovery-ignores-snapshot-slots.md): Recovery did not count the slots of snapshots
 - [refused-message-holds-the-credit](bugs/refused-message-holds-the-credit.md): One waiting request stopped all large requests of its volume
@@ -440,6 +465,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [replica-leak-after-rebuild](bugs/replica-leak-after-rebuild.md): A deleted volume's replica leaked after a rebuild
 - [replugged-disk](bugs/replugged-disk.md): Open: a disk that is plugged in again is outdated
 - [resent-write](bugs/resent-write.md): The original of a resent write overwrote a later write
+- [reserve-phase-lacked-the-operators-confirmation](bugs/reserve-phase-lacked-the-operators-confirmation.md): The simulator's phase of a nearly full zone never confirmed a witness
 - [restart-before-a-page-repair](bugs/restart-before-a-page-repair.md): A restart between finding and repairing a damaged map page lost its space
 - [restart-during-a-merge](bugs/restart-during-a-merge.md): A restart during a merge of 128 layers took 683 MiB
 - [restart-in-config-outage](bugs/restart-in-config-outage.md): A gateway restart in a config outage stalled its VMs
@@ -489,6 +515,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [shrinking-volume](bugs/shrinking-volume.md): A restarted gateway shrank a running machine's volume
 - [silence-on-a-saturated-link](bugs/silence-on-a-saturated-link.md): A peer on a saturated link was taken for silent
 - [simulated-clones-shared-process-names](bugs/simulated-clones-shared-process-names.md): The simulator gave two processes one name, and reported an outdated write
+- [simulated-operator-missed-a-damaged-peer](bugs/simulated-operator-missed-a-damaged-peer.md): The simulated operator did not confirm the unstamped peer of a damaged member
 - [simulator-false-alarms](bugs/simulator-false-alarms.md): Two failing seeds that were the simulator's own faults
 - [single-copy-in-maintenance](bugs/single-copy-in-maintenance.md): Maintenance disabled `single_copy_delay`
 - [size-after-resize](bugs/size-after-resize.md): A new connection got the size from before a resize
@@ -496,16 +523,22 @@ The symptom, the cause and the fix, or why there is none yet.
 - [size-of-a-damaged-replica](bugs/size-of-a-damaged-replica.md): A damaged replica's size blocked its own replacement
 - [skipped-activation](bugs/skipped-activation.md): A head that was emptied for an epoch that never served
 - [skipped-replica-with-uncommitted-write](bugs/skipped-replica-with-uncommitted-write.md): A skipped replica lost its last acknowledged write without a report
+- [slow-listing-of-an-unavailable-volume](bugs/slow-listing-of-an-unavailable-volume.md): `snapshot list` of an unavailable volume took 10 s
 - [slow-restart-of-a-store-that-looks-full](bugs/slow-restart-of-a-store-that-looks-full.md): A store that looked full took 24 s to restart
 - [slow-source](bugs/slow-source.md): A copy from saturated disks made almost no progress
 - [snapshot-beside-unheard-member](bugs/snapshot-beside-unheard-member.md): An idle volume took no snapshot beside a dead member
+- [snapshot-read-skipped-a-retained-replica](bugs/snapshot-read-skipped-a-retained-replica.md): A snapshot's block read as EIO although a retained replica had it
 - [snapshot-reads-during-an-upgrade](bugs/snapshot-reads-during-an-upgrade.md): A new gateway took the snapshots of 0.3.0's servers for deleted
+- [snapshot-report-from-an-earlier-term](bugs/snapshot-report-from-an-earlier-term.md): A snapshot command decided on a table from an earlier term
 - [snapshots-after-a-rollback](bugs/snapshots-after-a-rollback.md): A rollback brought back a deleted snapshot with older blocks, and discarded others in silence
 - [snapshots-of-trimmed-blocks](bugs/snapshots-of-trimmed-blocks.md): `status` missed snapshots of trimmed blocks, and blamed snapshots for new blocks
+- [space-oracle-missed-partial-members-credit](bugs/space-oracle-missed-partial-members-credit.md): The space oracle counted a partial member's credit as free
 - [spec-missed-by-rebuild](bugs/spec-missed-by-rebuild.md): A forced rebuild shrank a volume for good
 - [spread-tombstone](bugs/spread-tombstone.md): A merged tombstone that spread over written blocks
 - [spread-waited-for-the-move-limit](bugs/spread-waited-for-the-move-limit.md): Two copies stayed in one rack for ten minutes after a volume had grown
 - [stale-read-of-snapshots-crashes-the-leader](bugs/stale-read-of-snapshots-crashes-the-leader.md): One stale read crashed the config leader
+- [stalled-tenants-locked-out-others](bugs/stalled-tenants-locked-out-others.md): Tenants whose chains were down locked the others out of the API
+- [stalled-volumes-counted-as-degraded](bugs/stalled-volumes-counted-as-degraded.md): Volumes that could not serve were counted as degraded
 - [stalled-volumes-on-full-servers](bugs/stalled-volumes-on-full-servers.md): Stalled volumes blocked the overwrites of healthy chains
 - [stalls-without-a-safe-fix](bugs/stalls-without-a-safe-fix.md): Two stalls that the servers cannot end by themselves
 - [standby-change-with-partial-members](bugs/standby-change-with-partial-members.md): A config outage stalled a change with two partial members
@@ -515,6 +548,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [starved-host-verdicts](bugs/starved-host-verdicts.md): Live hosts that lacked processor time were declared unreachable
 - [starved-host-without-a-peak](bugs/starved-host-without-a-peak.md): A starved host was taken for a slow server
 - [starved-test-commands](bugs/starved-test-commands.md): Commands of parallel tests got a follower's answer
+- [status-advised-wrong-commands](bugs/status-advised-wrong-commands.md): `status` advised commands that did not apply
 - [status-after-election](bugs/status-after-election.md): A new leader said `ok` while guests waited
 - [status-before-each-shard](bugs/status-before-each-shard.md): `status` was OK after the first report of a gateway's threads
 - [status-ok-while-clients-wait-or-fail](bugs/status-ok-while-clients-wait-or-fail.md): `status` was OK while clients waited or got `EIO`
@@ -543,6 +577,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [uneven-drill-prefill](bugs/uneven-drill-prefill.md): The prefill of a drill test got ENOSPC now and then
 - [unexpected-eio-beside-an-outdated-copy](bugs/unexpected-eio-beside-an-outdated-copy.md): A simulated read got an `EIO` that the damage check did not allow
 - [ungranted-repair](bugs/ungranted-repair.md): The repair of a block that a guest waits for bypassed the budget
+- [unheard-tail-stalled-writes](bugs/unheard-tail-stalled-writes.md): Writes waited for a tail that only the leader could not reach
 - [unidentified-client](bugs/unidentified-client.md): A lack of file descriptors lifted a fence
 - [unknown-attachment](bugs/unknown-attachment.md): `volume delete` removed a running machine's disk without `--force`
 - [unknown-name-from-a-deposed-leader](bugs/unknown-name-from-a-deposed-leader.md): A deposed leader said that a new volume did not exist

@@ -13,6 +13,7 @@ The tests show that a fault occurs. The figures in the rows come from other runs
 | Behind a local proxy | `test_abandoned_write_precedes_first_write_of_new_connection`, `test_abandoned_write_behind_unread_replies_does_not_follow_a_later_one` |
 | If a client abandons a write | `test_later_write_of_either_connection_lands_last` |
 | If a volume resumes only from copies | `test_old_disks_in_the_window_lose_writes_and_a_current_disk_reports_it` (asserting), `test_volume_waits_for_the_missed_member_beside_a_disk_that_has_registered` |
+| During an upgrade from 0.2.1 | None: it needs a write that is delayed through an attachment, and 1,024 refusals or the old program, which the simulator cannot run |
 
 ## Wrong answers and security
 
@@ -26,6 +27,7 @@ The tests show that a fault occurs. The figures in the rows come from other runs
 | After a gateway's restart | `test_last_write_of_owner_succeeds_beside_a_later_client` |
 | A forced Cinder detach | `test_forced_detach_beside_an_export_that_was_left_during_the_attachment` |
 | A volume that is deleted while no storage server | `KnownIssueVolumeThatWasDeletedWhileNoServerRanIsListedAgain` |
+| A change of a volume's limits | `test_limit_remains` |
 | If an intact snapshot lies between | `test_lost_parent_stays_reported_after_a_second_rollback` |
 | A revoked credential | `test_revocation_applies_without_an_informed_server` |
 | While a gateway is down | `test_other_user_cannot_listen_on_the_nvme_address`, for the bind only |
@@ -35,7 +37,7 @@ The tests show that a fault occurs. The figures in the rows come from other runs
 | Row | Test |
 |---|---|
 | On shared processors | `RandomPausesDropHealthyServers`, `FirstPauseOfOverOneSecondRemovesAHealthyServerFromItsChain` |
-| With a fifth or more | `NoServerLeavesAChain` asserts requests of over 2 s, and `ClosedConnectionAndNewLeaderGetNoAllowance` the 0.8 s. None bounds the stalls of a hang there |
+| With a few of a large zone's machines | `NoServerLeavesAChain` asserts requests of over 2 s, and `ClosedConnectionAndNewLeaderGetNoAllowance` the 0.8 s. None bounds the stalls of a hang there |
 | A load that rises slowly | `ExpectedFailureSlowlyRisingLoadCausesAVerdict` |
 | 200 clones | None: a ratio of real latencies, which `bench/clones.py` measures |
 | Filling 60,000 volumes | None: seen only in a full zone |
@@ -59,10 +61,11 @@ The tests show that a fault occurs. The figures in the rows come from other runs
 | `volume resize` and `snapshot create` | `ChangeOfAVolumeWithoutAWorkingChainIsAnsweredAfterOverTwoSeconds`, `SnapshotListingOfAnIdleVolumeWithAHungHeadTakesOverTwoSeconds` |
 | While many servers are cut off | `MassCutSlowsUntouchedVolumes`, `ReturningServerRaisesTheLatency` |
 | An outage that outlasts | `KnownIssueRebalancingAfterALongOutageKeepsTheLatencyHigh` |
-| While a mass crash | `MassCutStallsTouchedVolumesWhileTheLeaderIsBusy` |
+| If a mass crash spreads | `LeaderTakesOverAtOnceIfManyMoreServersCrash`, `MassCutStallsTouchedVolumesWhileTheLeaderIsBusy` |
 | A server whose heartbeats | `KnownIssueServerWhoseHeartbeatsTakeThreeSecondsSendsNoCopy` |
 | A healthy volume stalls | `ExpectedFailureChainWaitsIfTheJoiningServerFailsToo` |
 | If two hosts are slow | `TwoSlowHostsStayInTheirChains` |
+| A crashed server that refuses | None: seen once in a full zone, and not traced |
 | `volume export` fails | `test_export_while_the_leader_hears_no_member` |
 | If a volume has one copy, and | `WriteWaitsForAFaultyLastResortAfterAHealthyServerHasReturned` |
 | If the config service fails | `KnownIssueNewClientWaitsForAConfigOutageThatBeganDuringADeletion` |

@@ -46,3 +46,13 @@ def test_protected_volume_is_not_deleted(cluster, are_servers_down):
 
     if run_changes_and_rebuild(cluster, are_servers_down, commands):
         assert not cluster.try_command("volume", "delete", "db")
+
+
+@pytest.mark.open_bug("servers_down")
+@pytest.mark.parametrize("are_servers_down", [True, False], ids=["servers_down", "control"])
+def test_limit_remains(cluster, are_servers_down):
+    cluster.create_volume("db", "1M")
+    commands = [("volume", "update", "db", "--iops-limit", "100")]
+
+    if run_changes_and_rebuild(cluster, are_servers_down, commands):
+        assert cluster.run_json("volume", "show", "db")["iops_limit"] == 100

@@ -26,7 +26,7 @@ Both versions miss the drill's `resume` and `untouched_latency`.
 
 ## Against the release
 
-The later speed changes were each timed against this code, and lowered the p99 from about 330 ms to about 220 ms. Only the last benchmark, in [performance.md](../../docs/performance.md#a-mass-fault-on-one-machine), started from 0.3.0.
+The later speed changes were each timed against this code, and lowered the p99 from about 330 ms to about 220 ms. Only [one benchmark](figures-of-earlier-releases.md#a-mass-fault-on-one-machine) started from 0.3.0.
 It had 315, 134 and 193 ms against 127, 159 and 176 ms, and a resume p99 of 0.48 to 0.58 s. So the code between the two had been slower at the onset than the release, and most of the gain only won that back. Comparing with the release first would have shown it.
 
 ## The fixes from `0a4040bb` to `c2254bfb`
@@ -45,3 +45,45 @@ It had 315, 134 and 193 ms against 127, 159 and 176 ms, and a resume p99 of 0.48
 
 The median p99 through the fault is 6% higher, which three runs cannot tell from noise. Each new run took about 7% more time and CPU than the two undisturbed old ones; that is not traced.
 All six miss `untouched_latency`, and none had a wrong or failed request. The load has no TLS clients and no idle flushes, so it does not measure the credential lease or the flush's query.
+
+## The fixes from `f81a96cb` to `c90b7b38`
+
+The same command and method, on a machine of the same kind. The host took 2 to 4 cores from the second run of `f81a96cb`, and under one from the measured part of any other.
+
+| | `f81a96cb` | `c90b7b38` |
+|---|---|---|
+| Write p99 from the fault on, ms | 191, 174, 136 | 100, 195, 147 |
+| Write p99 without a fault, ms | 5.1, 9.0, 4.9 | 4.7, 4.5, 4.2 |
+| Resume p99, s | 0.48, 0.45, 0.41 | 0.39, 0.44, 0.42 |
+| Longest request, s | 0.62, 0.58, 0.53 | 0.63, 0.67, 0.63 |
+| Three copies after, s | 10.4, 11.0, 10.3 | 10.3, 10.4, 10.0 |
+| Config p99, ms | 179, 171, 117 | 151, 191, 139 |
+| Fault-free cores | 17.0, 16.7, 17.0 | 16.7, 16.6, 16.4 |
+| CPU time of the cut and the heal, s | 101, 98, 98 | 99, 98, 92 |
+
+These runs show no cost in the main number. Only the longest request was higher in each new run, by 0.01 to 0.1 s. All six miss `untouched_latency`, and none had a wrong or failed request or a leak.
+
+## Beside 0.3.0
+
+Commit `b275f4b8` ran [alternately with 0.3.0](../../docs/performance.md#beside-ceph) on three servers, on disk and with TLS. The machine's processors waited 1,184, 3 and 840 s for the host in runs of 315 to 389 s.
+Fault-free rates and latencies show no cost. The faults may:
+
+| At 1,332 writes/s, ms | 0.3.0 | `b275f4b8` |
+|---|---|---|
+| Crash: p99 | 3.2, 4.7, 11 | 5.1, 8.5, 7.7 |
+| Crash: longest write | 12, 13, 50 | 15, 33, 39 |
+| Hang: p99 | 5.2, 4.7, 7.2 | 4.9, 21, 25 |
+| Hang: longest write | 75, 68, 85 | 76, 98, 108 |
+
+The hang's p99 is sensitive: 80 ms are 1% of the measured 8 s, so a slightly longer stall moves it severalfold. The newer program always ran first, directly after another system's load. We did not trace the difference.
+
+`catena drill slow-server --servers 12 --racks 4 --faults crash,hang,cut` ran between those runs. The processors waited 1, 441 and 1,826 s in about 200 s, unevenly between the two programs, so only the first pair compares them.
+
+| ms | 0.3.0 | `b275f4b8` |
+|---|---|---|
+| Fault-free p99 before the crash | 1.4, 3.2, 36 | 1.8, 7.0, 52 |
+| Crash: longest request | 11, 18, 64 | 13, 126, 204 |
+| Hang: longest request | 71, 74, 267 | 81, 144, 405 |
+| Silent cut: longest request | 990, 74, 129 | 75, 120, 575 |
+
+Because of that noise, the crash and the hang ran three more times at `c90b7b38`, without 0.3.0, on a quieter host: 18, 14 and 10 ms, and 72, 73 and 74 ms, with a fault-free p99 of 1.8, 1.4 and 1.6 ms.

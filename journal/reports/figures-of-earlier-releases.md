@@ -1,6 +1,6 @@
 # The figures of earlier releases
 
-These sections stood in the docs until 0.3.0, and the last one until 0.4.0. Each names the commit that it measured, and its commands are those of that
+These sections stood in the docs until 0.3.0, and the last three until 0.4.0. Each names the commit that it measured, and its commands are those of that
 commit. [The performance page](../../docs/performance.md) has the current figures. The comparison with Vitastor and with
 nbdkit was not repeated.
 
@@ -536,3 +536,75 @@ The versions alternated on the same machines. A cell lists every run: two with 6
   while it listed them.
 
 In the cut, about 2% of the volumes lose all three copies and wait for the heal, and in the power loss 8%. [Rows](../../docs/recovery.md#placement) avoid that for a fault of up to two whole rows.
+
+## Beside Ceph
+
+Commit `f3d7ee41`, alternately with 0.2.1, the untuned [baseline](baseline.md) `1c4a373`, Ceph 16.2 and plain files:
+
+```sh
+bench/compare.py catena PROGRAM_OF_0.2.1 PROGRAM_OF_BASELINE,storage.map_memory= ceph disk     # 15 minutes
+```
+
+Each system has eight volumes of 128 MiB, whose every block was written and then overwritten in random order. Catena and Ceph keep three copies on three
+servers, and encrypt between nodes: with TLS, and with Ceph's `secure` mode. Catena's stores are 85% full, and have a full server's share of map memory; the baseline caches its whole map.
+Ceph's OSDs have 2 GiB more space each, and their default threads, cache, timeouts and recovery pace. Plain files are one copy without a server, and so the disk's own limit.
+
+fio drives the closed loops of Ceph and the files, and verifies nothing. Ceph's open loops go through `qemu-nbd`. Requests are 4 KiB unless noted. A run lasts 3 s for
+open loops and saturating writes, 8 s with a fault, and otherwise 1 s, so these are not the disk's sustained rates.
+
+| | Catena | 0.2.1 | Baseline | Ceph | Plain files |
+|---|---|---|---|---|---|
+| *1,332 skewed writes/s in an open loop, a zone's peak for three servers* | | | | | |
+| p50, ms | 0.93 (0.96) | 0.90 (0.91) | 1.5 (1.5) | 6.6 (6.8) | |
+| p99, ms | 2.7 (2.7) | 2.7 (3.0) | 4.5 (4.5) | 27 (29) | |
+| Server CPU per write, with polling, µs | 1,610 (1,640) | 1,650 (1,680) | 790 (799) | 2,700 (2,710) | |
+| *The same; after 1 s a server is killed, and 3 s later restarted* | | | | | |
+| p99, ms | 3.5 (4.4) | 4.9 (8.8) | 29 (39) | 1,640 (1,830) | |
+| Longest write, ms | 14 (21) | 30 (34) | 170 (187) | 1,690 (1,910) | |
+| From the restart to three copies, s | 0.6 (0.6) | 0.6 (0.6) | 0.6 (0.6) | 101 (103) | |
+| *The same; a server hangs for 3 s* | | | | | |
+| p99, ms | 4.6 (9.3) | 6.1 (10.2) | 1,020 (1,050) | 2,990 (2,990) | |
+| Longest write, ms | 74 (76) | 79 (80) | 1,120 (1,120) | 3,030 (3,040) | |
+| From its return to three copies, s | 3.5 (3.6) | 3.4 (3.4) | 0.5 (0.5) | 0.4 (0.5) | |
+| *Closed loops* | | | | | |
+| Write at depth 1, p50, µs | 414 (426) | 389 (434) | 1,010 (1,060) | 2,800 (3,000) | 171 (179) |
+| Write at depth 1, p99, µs | 819 (942) | 819 (942) | 2,950 (3,510) | 5,670 (6,780) | 553 (758) |
+| Skewed writes/s, 256 in flight | 41,800 (40,400) | 45,100 (42,200) | 30,800 (30,100) | 12,200 (11,600) | 52,100 (49,500) |
+| Server CPU per write, µs | 72 (75) | 67 (72) | 73 (75) | 1,330 (1,380) | |
+| Memory of the three servers afterwards, MiB | 100 (137) | 88 (123) | 193 (193) | 4,170 (4,390) | |
+| Read at depth 1, p50, µs | 244 (250) | 209 (262) | 352 (373) | 518 (569) | 78 (82) |
+| Skewed reads/s, 256 in flight | 85,800 (84,900) | 91,000 (85,500) | 122,000 (121,000) | 98,600 (97,300) | 160,000 (148,000) |
+| Disk bytes read per byte | 1.43 | 1.44 | 1.00 | 0.11 | |
+| *Sequential reads of 1 MiB, MiB/s* | | | | | |
+| Eight volumes, before ageing | **1,770** (1,410) | 1,520 (1,450) | 1,640 (1,420) | 3,100 (2,000) | 2,340 (2,200) |
+| Eight volumes, aged | **596** (543) | 586 (481) | 519 (463) | 553 (288) | 2,290 (2,210) |
+| One volume, before ageing | **978** (929) | 801 (791) | 873 (797) | 2,680 (2,590) | 1,970 (1,880) |
+| One volume, aged | **396** (342) | 356 (311) | 383 (346) | 1,940 (1,810) | 1,530 (1,480) |
+
+- **Ceph reads as fast or faster,** except at depth 1. It served the one volume, and up to two thirds of the eight, from its cache; Catena caches no data. The targets for sequential
+  reads were Ceph's rate before ageing, and 60% of one's own afterwards.
+- Saturating small writes and reads are 6 to 7% slower than with 0.2.1, in ranges that overlap.
+- Ceph waits for a hung server until its timeout of 20 s, so it had nothing to recover. Catena drops that server, and [holds it down](../../docs/failure-detection.md#slow-servers) for 3 s.
+  Ceph's recovery after the crash outlasted the measured 8 s, and was not tuned.
+
+## A mass fault on one machine
+
+Commit `7d480add`, alternately with 0.3.0: 900 servers, 60,000 volumes and 25,000 requests/s on **tmpfs**, without TLS. 30% of the servers are cut off for 10 s. No run had a wrong read, an error or a leak.
+
+```sh
+bench/mass_fault.py --servers 900 --warm-up 5s --baseline 8s --fault 10s
+```
+
+| | 0.3.0 | `7d480add` | Target |
+|---|---|---|---|
+| Write p99 from the cut to the end of the heal, ms | 193 (315) | **159** (176) | A fifth of 0.3.0's |
+| Fault-free write p99, ms | 7.5 (16.8) | 4.3 (5.4) | |
+| Longest request of each touched volume: p99, s | 0.48 (0.58) | 0.43 (0.47) | 0.5 |
+| Untouched p99 at the onset | 6.7x (7.5) | **7.2x** (8.9) | 1.2x |
+| The same in the heal | 2.6x (4.0) | **5.1x** (6.0) | 1.2x |
+| Three copies after, s | 24.5 (25.7) | 10.3 (10.5) | 13 |
+| Config answers: p99, ms | 79 (108) | 162 (**225**) | 200 |
+| CPU time of the cut and the heal, s | 100 (119) | **90** (106) | 40 |
+| Fault-free cores | 19.5 (20.5) | 16.6 (17.6) | |
+
+**The first row shows no gain beyond the noise:** the best run of 0.3.0 had 134 ms. Its slower heal also spreads the stalled writes over a longer period, which lowers that p99. The host took 3.4 cores from its worst run.

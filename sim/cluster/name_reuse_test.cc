@@ -93,6 +93,33 @@ TEST_F(NameReuseTest, DeposedLeaderDoesNotDenyAVolumeThatItsSuccessorHasCreated)
   expect_new_guest_to_write();
 }
 
+TEST_F(NameReuseTest, DeposedLeaderDoesNotDenyAVolumeWhoseCreationItsSuccessorHasFinished) {
+  start_with_volume();
+  const NodeId leader = cluster_->get_metadata_cluster().get_leader();
+  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+    cluster_->get_network().partition(leader, server);
+  }
+  const admin::Request creation =
+      parse_admin_request("idempotency_key: 'a' create_volume { name: 'v2' size_bytes: 4096 }");
+  submit_admin_request(*cluster_, creation, [](const auto&) {});
+  world_.run_for(20ms);
+  ASSERT_TRUE(cluster_->get_metadata().get_volume_names().contains("v2"));
+  for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
+    cluster_->get_network().partition(leader, node);
+  }
+  cluster_->get_network().partition(leader, kMetadataNode);
+  cluster_->get_metadata_cluster().depose_leader();
+  ASSERT_TRUE(execute_admin_request(*cluster_, creation));
+
+  std::optional<Result<proto::VolumeSpec>> spec;
+  Node& gateway = cluster_->get_node(kSecondGateway);
+  gateway.process->get_loop().defer(
+      [&] { gateway.gateway->find_volume("v2", {}, [&](const auto& result) { spec = result; }); });
+  ASSERT_TRUE(world_.run_until([&] { return spec.has_value(); }, 60s));
+  // This unidentified client may be told to use the pinned name.
+  EXPECT_TRUE(spec.value().has_value() || spec.value().error().code != ErrorCode::kNotFound);
+}
+
 // The parameter is whether the leader changes before the deletion.
 class UnheardDrainTest : public NameReuseTest, public testing::WithParamInterface<bool> {};
 

@@ -112,7 +112,8 @@ class VolumeCreation {
  private:
   // Asks about every name, so that their waits overlap.
   Result<bool> check_reserved_names() {
-    bool are_released = true;
+    // A name that an earlier leader has assigned is unknown to it until the first activation.
+    bool are_released = !context_.catalog.may_predecessor_answer();
     for (std::uint64_t index = first_new_index_; index < names_.get_size(); ++index) {
       const std::string name = request_.incomplete() ? request_.name() : names_.get_name(index);
       CATENA_ASSIGN_OR_RETURN(const bool is_released,

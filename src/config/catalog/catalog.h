@@ -150,6 +150,8 @@ class Catalog {
   // The reserved former names, each with the credentials revision that includes the renaming.
   [[nodiscard]] const auto& get_former_names() const { return former_names_; }
   void release_former_name(const std::string& name);
+  // Returns whether a deposed leader may still answer lookups.
+  [[nodiscard]] bool may_predecessor_answer() const;
   // Returns false while a deposed leader may answer lookups, or a deleted or renamed volume
   // reserves `name`. Fails once a reservation has lasted for long since `wait_start_time`.
   Result<bool> is_name_released(const std::string& name, TimePoint wait_start_time);

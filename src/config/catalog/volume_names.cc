@@ -104,10 +104,14 @@ void Catalog::reserve_name(VolumeId id, const ServerList& last_members) {
   reserved_names_[spec.name()] = {.volume = id};
 }
 
+bool Catalog::may_predecessor_answer() const {
+  return term > 1 &&
+         get_time() - start_time < kAuthorityDuration * (1 + kMaxClockDrift) / (1 - kMaxClockDrift);
+}
+
 Result<bool> Catalog::is_name_released(const std::string& name, TimePoint wait_start_time) {
   // A deposed leader may still answer that `name` is unknown, or has its former volume.
-  if (term > 1 &&
-      get_time() - start_time < kAuthorityDuration * (1 + kMaxClockDrift) / (1 - kMaxClockDrift)) {
+  if (may_predecessor_answer()) {
     return false;
   }
   if (former_names_.contains(name)) {

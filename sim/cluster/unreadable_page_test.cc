@@ -111,6 +111,66 @@ TEST_F(UnreadablePageTest, KnownIssueManyPagesStayUnrepairedAtTheReserve) {
   workload_->read_volumes();
 }
 
+// Two members have damaged map pages that nobody has read yet, and the third is down briefly.
+class UnnoticedPageDamageTest : public RepairTest {
+ protected:
+  static constexpr std::uint64_t kBlockCount = 1000;
+
+  // Returns the blocks that the third member, whose disk is intact, has lost after its return.
+  std::uint64_t count_lost_blocks_after_outage(bool deletes_snapshot) {
+    start_cluster({.server_count = 3,
+                   .rack_count = 3,
+                   .capacity_blocks = 4000,
+                   .store = {.map_cache_pages = 2}});
+    fill_volume(kBlockCount);
+    execute_request("create_snapshot { name: 'v1' snapshot: 's' }");
+    complete_write({0, kBlockCount * kSectorsPerBlock});  // The merge reads this layer's pages.
+    for (int count = 0; count < 200; ++count) {
+      complete_write(get_sectors(kBlockCount - 1));
+    }
+    world_.run_for(30s);
+    const std::vector<NodeId> chain = get_chain();
+    for (const NodeId server : {chain[0], chain[1]}) {
+      Node& node = cluster_->get_node(server);
+      for (const std::uint64_t offset : node.image.list_written_offsets(
+               {node.geometry.get_page_offset(), node.geometry.get_data_offset()})) {
+        node.image.flip_bit(offset + (kBlockSize / 2));
+      }
+    }
+    cluster_->stop_node(chain[2], StopMode::kCrash);
+    complete_write(get_sectors(kBlockCount - 1));
+    if (deletes_snapshot) {
+      execute_request("delete_snapshot { name: 'v1' snapshot: 's' }");
+    }
+    world_.run_for(1s);
+    rejoin_server(chain[2]);
+    execute_request("set_setting { key: 'recovery.scrub_interval' value: '1m' }");
+    world_.run_for(10min);
+    const admin::Response response = execute_request("show_volume { name: 'v1' }");
+    std::uint64_t byte_count = 0;
+    for (const auto& member : response.volume().chain()) {
+      for (const admin::ByteRange& range : member.damaged_ranges()) {
+        byte_count += member.server() == format_node_id(chain[2]) ? range.length() : 0;
+      }
+    }
+    return byte_count / kBlockSize;
+  }
+
+  admin::Response execute_request(const std::string& text) {
+    return execute_admin_request(*cluster_, parse_admin_request(text)).value();
+  }
+};
+
+TEST_F(UnnoticedPageDamageTest, ReturningMemberSuppliesTheBlocks) {
+  EXPECT_EQ(count_lost_blocks_after_outage(/*deletes_snapshot=*/false), 0);
+  workload_->read_volumes();
+}
+
+// An open bug: after the deletion, the pages count as lost up to a version that it has missed.
+TEST_F(UnnoticedPageDamageTest, KnownIssueSnapshotDeletionLosesTheIntactBlocksOfAReturningMember) {
+  EXPECT_GT(count_lost_blocks_after_outage(/*deletes_snapshot=*/true), 0);
+}
+
 TEST_F(UnreadablePageTest, OverwritesContinueWithoutTheReplicaThatCannotFreeTheirBlocks) {
   const NodeId server = get_chain().front();
   start_page_read_errors(server);

@@ -1,6 +1,6 @@
 # Damage that a merge finds makes a returning member lose its intact blocks
 
-**Open.** **Found by** the simulator: seed 61059595 on commit `7c1e1691`, and on `f81a96cb`. It was not shown on real processes.
+**Open.** **Found by** the simulator: seeds 61059595 and 61106841 on commit `7c1e1691`, and on `f81a96cb`. It was not shown on real processes.
 
 **How it showed.** A read got `EIO` for a block that one member had intact. In a scripted test, 612 of 1,000 blocks ended as lost on all three members, and were reported as lost.
 
@@ -11,7 +11,7 @@ because it hides newer writes in the lowest map. The returning member has missed
 
 | Option | Why it was not built |
 |---|---|
-| Count a missed snapshot record as covered | It cures the seed, in which the deletion is the only missed record, but not the test, which also misses a write |
+| Count a missed snapshot record as covered | It would cure the first seed, in which the deletion is the only missed record, but not the test, which also misses a write |
 | Keep the page's own version, and let the lowest map's newer entries show through | The real fix. It changes the lookup and the merge of layers, where a mistake returns old data, and needs the store's crash model |
 | Let the backfill refuse such a range | The blocks survive, but the member never becomes full, and no command reads them |
 

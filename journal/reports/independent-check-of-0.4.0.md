@@ -19,19 +19,20 @@ the heal deadline, node exits, `fsck`, digests and leaks.
 
 ## Runs
 
-All used tmpfs and six shared cores of one AMD EPYC virtual machine, whose load average from other work was 40 to 65. No job was repeated.
+All used tmpfs and six shared cores of one AMD EPYC virtual machine, whose load average from other work was about 35 to 65. No job was repeated.
 
 | Commit | Seeds from | Faults | Requests | Result |
 |---|---|---|---|---|
 | `7c1e1691` | 23367 | 454 | 342,257 | All 11 jobs pass |
+| `94023030`, the final code | 24008 | 447 | 326,713 | All 11 jobs pass |
 
-| Promise | Verdict |
+| Promise | Verdict on both runs |
 |---|---|
 | 1. An acknowledged write survives | Held: no write was lost |
 | 2. Reads are current | Held: every read was linearizable |
-| 3. I/O is never wrong, and untouched volumes keep their latency | Held for the answers. No write of an untouched volume took over 26 ms. **The target of 1.2 times their p99 was not checked:** it needs an idle machine, and two short samples had 10.4 and 12.0 ms against 6.4 ms |
-| 4. Budgets, the reserve and answers within 2 s | Held: in the audit's jobs, recovery used at most 86.4% of a budget and left 10.4% free. The longest answer took 1.02 s |
-| 5. Three copies by the deadline, and no leak | Held: the longest heal took 11 s. One volume needed the operator, as below |
+| 3. I/O is never wrong, and untouched volumes keep their latency | Held for the answers. No write of an untouched volume took over 26 ms. **The target of 1.2 times their p99 was not checked:** it needs an idle machine, and four short samples had 1.3 to 1.9 times |
+| 4. Budgets, the reserve and answers within 2 s | Held: in the audit's jobs, recovery used at most 86.4% of a budget and left 9.9% free. The longest answer took 1.02 s |
+| 5. Three copies by the deadline, and no leak | Held: the longest heal took 16 s. One volume needed the operator, as below |
 
 The harness detected all 11 of its planted faults on `7c1e1691`. They include lost writes, an ignored flush, a revert and a fence that do nothing, an exceeded budget, a leak and a missed deadline.
 Its author had seen that on `f81a96cb`, where about 45 runs with 4,000 faults and 2.3 million requests had no lost write or wrong read.
@@ -44,6 +45,7 @@ Separate scripts tried these on real processes, and found no regression.
 |---|---|
 | `c6e912ab` | 22 of 48 servers with 12,000 volumes failed, and then one participant crashed, hung, stopped or restarted. Volumes with a copy on another server waited for at most 1.3 s, or 2.3 s if the leader crashed too |
 | `c90b7b38` | 30 servers that signals paused repeatedly, also beside nodes of 0.3.0. A hang stalled its volumes for 4.6 s, and for 4.2 s before the commit. **Failed links between servers stalled some for up to 11 s**, and 12 s before it |
+| `94023030` | 18 creations and clonings while the leader crashed, hung or was cut off. Each succeeded once, and both gateways opened a new volume at once. The three creations whose leader hung took 15 s, and the others at most 4 s |
 | `4ff890c5`, `016fdae5`, `03325219` | Fences and attachments in format 2, rebalancing beside a preserved replica, and a tenant's creations at its limit while the leader crashes |
 | `abfbcdf0`, `2d5107fd`, `ab3d66a5` | Only random faults, which may not have reached the changed code: damage with a scrub every second, and restarts of three servers. The harness failed the latter for three clones that were rightly refused with too few servers |
 

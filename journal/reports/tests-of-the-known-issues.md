@@ -13,6 +13,7 @@ The tests show that a fault occurs. The figures in the rows come from other runs
 | Behind a local proxy | `test_abandoned_write_precedes_first_write_of_new_connection`, `test_abandoned_write_behind_unread_replies_does_not_follow_a_later_one` |
 | If a client abandons a write | `test_later_write_of_either_connection_lands_last` |
 | If a volume resumes only from copies | `test_old_disks_in_the_window_lose_writes_and_a_current_disk_reports_it` (asserting), `test_volume_waits_for_the_missed_member_beside_a_disk_that_has_registered` |
+| If two of a volume's servers | `KnownIssueSnapshotDeletionLosesTheIntactBlocksOfAReturningMember` |
 | During an upgrade from 0.2.1 | None: it needs a write that is delayed through an attachment, and 1,024 refusals or the old program, which the simulator cannot run |
 
 ## Wrong answers and security
@@ -55,6 +56,7 @@ The tests show that a fault occurs. The figures in the rows come from other runs
 | A host that is starved | `FirstPauseOfOverOneSecondRemovesAHealthyServerFromItsChain` |
 | A server with many pauses | None: 1 of 48 seeds, and a seed replays only on its own commit |
 | A server that hangs | `HangAfterAPauseOfMostHostsIsDetectedLate`, `CrashBesideFaultyLinksOfTheLeaderStallsForSeconds` |
+| In a zone whose hosts lack CPU time | None: an independent tester (a model) saw both on real processes, and traced neither |
 | A read waits | `KnownIssueEachReadWaitsForTheOtherMembers` |
 | The heal deadline assumes | `HealDeadlineIsPublishedBeforeSlowChainChangesShow`, `UndetectedDamageOnBothSourcesWithdrawsTheHealDeadline` |
 | If the host of etcd's leader | `test_change_is_prompt_when_etcd_leader_starts_to_lose_large_packets` |

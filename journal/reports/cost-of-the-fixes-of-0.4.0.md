@@ -66,7 +66,7 @@ These runs show no cost in the main number. Only the longest request was higher 
 ## Beside 0.3.0
 
 Commit `b275f4b8` ran [alternately with 0.3.0](../../docs/performance.md#beside-ceph) on three servers, on disk and with TLS. The machine's processors waited 1,184, 3 and 840 s for the host in runs of 315 to 389 s.
-Fault-free rates and latencies show no cost. The faults may:
+Fault-free rates and latencies show no cost. The faults seemed to:
 
 | At 1,332 writes/s, ms | 0.3.0 | `b275f4b8` |
 |---|---|---|
@@ -75,7 +75,25 @@ Fault-free rates and latencies show no cost. The faults may:
 | Hang: p99 | 5.2, 4.7, 7.2 | 4.9, 21, 25 |
 | Hang: longest write | 75, 68, 85 | 76, 98, 108 |
 
-The hang's p99 is sensitive: 80 ms are 1% of the measured 8 s, so a slightly longer stall moves it severalfold. The newer program always ran first, directly after another system's load. We did not trace the difference.
+The hang's p99 is sensitive: 80 ms are 1% of the measured 8 s, so a slightly longer stall moves it severalfold. The newer program always ran first, directly after another system's load.
+
+**Eight more runs of each show no regression.** 0.3.0 and `fea698bb` alternated, 0.3.0 first, each in a new cluster, without Ceph and without the closed loops before the faults. Both used the script and load generator of `fea698bb`:
+
+```sh
+bench/compare.py PROGRAM --rounds 1 --cases zone-peak crash hang     # 35 s
+```
+
+In the three runs in italics, the processors waited 36 to 58 s for the host, and in the others under 0.1 s. The medians include all runs.
+
+| At 1,332 writes/s, ms | 0.3.0 | `fea698bb` | Medians |
+|---|---|---|---|
+| Fault-free p99 | 1.9, 1.8, 2.3, 2.4, 2.1, *6.5*, 2.7, 2.1 | 2.0, 2.2, 2.9, 2.8, *5.4*, *9.0*, 2.1, 2.4 | 2.2; 2.6 |
+| Crash: p99 | 3.7, 4.3, 5.4, 5.6, 3.9, *13*, 5.2, 5.3 | 3.7, 4.6, 3.4, 3.1, *13*, *12*, 3.5, 3.7 | 5.3; 3.7 |
+| Crash: longest write | 15, 32, 36, 25, 16, *48*, 23, 40 | 26, 25, 24, 18, *35*, *46*, 20, 15 | 28; 24 |
+| Hang: p99 | 5.2, 5.2, 6.0, 18, 4.3, *40*, 26, 12 | 8.9, 10, 4.4, 5.0, *100*, *47*, 4.8, 5.8 | 9.2; 7.3 |
+| Hang: longest write | 73, 76, 79, 104, 75, *114*, 107, 79 | 75, 76, 78, 68, *165*, *133*, 72, 79 | 79; 77 |
+
+Undisturbed, 0.3.0 also reached a p99 of 18 and 26 ms through the hang, so the earlier 21 and 25 ms are within its spread. That spread would hide a small difference in either direction.
 
 `catena drill slow-server --servers 12 --racks 4 --faults crash,hang,cut` ran between those runs. The processors waited 1, 441 and 1,826 s in about 200 s, unevenly between the two programs, so only the first pair compares them.
 

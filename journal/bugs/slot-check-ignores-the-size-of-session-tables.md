@@ -1,6 +1,6 @@
 # The simulator takes large session tables for a leaked slot
 
-**Found by** the simulator: seed 61083444 on commit `7c1e1691`, and on `f81a96cb`. The check is most likely wrong, and is not yet changed.
+**Found by** the simulator: seed 61083444 on commit `7c1e1691`, and on `f81a96cb`. Seed 61168726 on the first has the same counts, also in format 2. The check is most likely wrong, and is not yet changed.
 
 **How it showed.** "healing: storage-0 uses slot_count=4, expected at most 3". The server had two replicas, and the zone had format 2 and so no snapshots.
 

@@ -1,6 +1,6 @@
 # Damage that a merge finds makes a returning member lose its intact blocks
 
-**Open.** **Found by** the simulator: seeds 61059595, 61106841 and 61113231 on commit `7c1e1691`, the first two also on `f81a96cb`. It was not shown on real processes.
+**Open.** **Found by** the simulator: seeds 61059595, 61106841 and 61113231 on commit `7c1e1691`, the first two also on `f81a96cb`. Seed 61196771 has the same pattern. It was not shown on real processes.
 
 **How it showed.** A read got `EIO` for a block that one member had intact. In a scripted test, 612 of 1,000 blocks ended as lost on all three members, and were reported as lost.
 

@@ -71,7 +71,8 @@ HttpRequest AdminClient::encode_request(const admin::Request& request) const {
   HttpRequest encoded = encode_api_request(request);
   encoded.headers["authorization"] = "Bearer " + token_;
   if (encoded.method != "GET") {
-    encoded.headers[kCallerHeader] = describe_caller();
+    static const std::string caller = describe_caller();  // Once: getpwuid is not thread-safe.
+    encoded.headers[kCallerHeader] = caller;
   }
   return encoded;
 }

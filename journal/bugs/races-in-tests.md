@@ -23,6 +23,7 @@ The rounds ran on 16 cores beside other work, at load averages of 150 to 1,300. 
 | `test_guest_migrates_between_and_within_hosts` | Round 3 | **Unknown.** After a migration the guest did not answer a command that uses no disk. Perhaps [QEMU corrupted it](corrupt-migrated-guest.md) | None |
 | `test_salvage_reports_the_loss_and_keeps_what_two_partial_replicas_hold` | A run of the host tests | It killed a member before the survivor had learned of the last commits, so the temporary member received 10 of the 30 writes that the test expects to be lost. With the kill before the disconnect, 12 of 12 salvages kept 8 to 13 of them and counted the rest | It waits until the zone is idle |
 | Two starts of a cluster | A run of CI | **Unknown.** One node of each ended within the same second, without a log line | None |
+| `test_libvirt_starts_after_the_gateway_and_guests_stop_before_any_node` | Once under ThreadSanitizer | The console has two terminated processes: systemd's signal for the guest's scope also reached the report that it had started | The report ignores `SIGTERM`. No assertion changed; nobody else has reviewed this |
 
 ## Found before they failed
 

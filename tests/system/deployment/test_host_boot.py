@@ -32,11 +32,13 @@ REPORT_SCRIPT = f"""#!/bin/sh
 test -S /var/lib/catena/gateway-1/nbd.sock && socket=present || socket=missing
 echo "@$1 $socket" $(systemctl is-active {" ".join(NODE_UNITS)}) >/dev/console
 """
-# The properties that libvirt gives to the scope of a guest.
+# The properties that libvirt gives to the scope of a guest. The report ignores SIGTERM, which
+# systemd also sends to the processes that start while it signals the scope.
 START_GUEST_SCRIPT = """#!/bin/sh
 mkfifo /run/started
 systemd-run --scope --unit='machine-qemu\\x2d1\\x2dvm' -p After=libvirtd.service sh -c '
-  trap "report stop:guest; exit" TERM; echo >/run/started; while :; do sleep 1; done' &
+  trap "trap \\"\\" TERM; report stop:guest; exit" TERM
+  echo >/run/started; while :; do sleep 1; done' &
 read -r line </run/started
 """
 

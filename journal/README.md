@@ -131,6 +131,7 @@ Measurements and reviews of the whole system.
 - [full-zone-of-0.4.0](reports/full-zone-of-0.4.0.md): The full zone with 0.3.0 and 0.4.0
 - [full-zone-with-snapshots](reports/full-zone-with-snapshots.md): The full zone with tenants, snapshots and three faults
 - [independent-check-of-0.3.0](reports/independent-check-of-0.3.0.md): The independent check of version 0.3.0
+- [independent-check-of-0.4.0](reports/independent-check-of-0.4.0.md): The independent check of version 0.4.0
 - [independent-check](reports/independent-check.md): An independent check of the promises
 - [long-checks](reports/long-checks.md): Results of the checks that `make test` does not run
 - [ownership-on-real-processes](reports/ownership-on-real-processes.md): An attempt to break ownership on real processes
@@ -173,6 +174,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [backlog-starvation](bugs/backlog-starvation.md): A connection's first write waited for as long as a sibling read
 - [blank-disk-outdated-the-original](bugs/blank-disk-outdated-the-original.md): A missed server's blank disk made its original stale
 - [blank-etcd-member-asks-itself](bugs/blank-etcd-member-asks-itself.md): A blank etcd member blamed its own address
+- [blank-survivors-leave-a-successor-open](bugs/blank-survivors-leave-a-successor-open.md): A volume waits for the operator after an exclusion whose survivors had blank disks
 - [blocked-beside-free-space](bugs/blocked-beside-free-space.md): A volume stayed at two copies in a zone that was 69% full
 - [blocked-drain-restart](bugs/blocked-drain-restart.md): A restart during a blocked drain left two copies
 - [catch-up-floor](bugs/catch-up-floor.md): One restart at 93% full left two copies
@@ -281,6 +283,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [false-data-loss-report](bugs/false-data-loss-report.md): `status` reported intact blocks as lost
 - [false-loss-after-a-rebuild](bugs/false-loss-after-a-rebuild.md): The first change after a rebuild reported a loss that had not happened
 - [false-loss-from-merged-rollbacks](bugs/false-loss-from-merged-rollbacks.md): A merged rollback was taken for evidence of a loss
+- [false-verdict-of-slowness-at-the-onset-of-an-overload](bugs/false-verdict-of-slowness-at-the-onset-of-an-overload.md): A healthy server was judged slow at the onset of an overload
 - [faulty-source-blamed-joiners](bugs/faulty-source-blamed-joiners.md): Draining a cut-off server held down the healthy ones
 - [fence-across-rollback](bugs/fence-across-rollback.md): A rollback that removed a fence
 - [fence-of-a-missing-gateway](bugs/fence-of-a-missing-gateway.md): A fence that only a missing gateway knew
@@ -375,6 +378,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [merge-member-limit](bugs/merge-member-limit.md): A merge of 8 members admitted no further holder
 - [merged-discards-outlasted-the-timeout](bugs/merged-discards-outlasted-the-timeout.md): Merged discards outlasted Linux's NVMe timeout on a limited volume
 - [merged-rollbacks](bugs/merged-rollbacks.md): A ninth rollback that made a valid replica divergent
+- [merging-page-damage-outdates-an-intact-replica](bugs/merging-page-damage-outdates-an-intact-replica.md): Damage that a merge finds makes a returning member lose its intact blocks
 - [message-sizes](bugs/message-sizes.md): Messages that outgrew their limit
 - [metadata-overflow](bugs/metadata-overflow.md): Writes and trims exhausted a store's metadata areas
 - [migrated-outdated-machine](bugs/migrated-outdated-machine.md): Migrating an outdated machine let it write again
@@ -397,6 +401,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [nvme-mount-at-shutdown](bugs/nvme-mount-at-shutdown.md): A shutdown lost the cache of a file system on an NVMe export
 - [nvme-waits-exceeded-timeout](bugs/nvme-waits-exceeded-timeout.md): Waits of NVMe commands outlasted Linux's timeout
 - [offsets-of-lost-writes](bugs/offsets-of-lost-writes.md): A block whose last write is lost reads as older data
+- [old-disk-phase-mistakes-a-late-commit-for-a-resumption](bugs/old-disk-phase-mistakes-a-late-commit-for-a-resumption.md): The simulator's phase of old disks takes a late commit for a resumption
 - [old-disks](bugs/old-disks.md): Old disks that discarded acknowledged writes
 - [old-snapshot-lookup-blocked-revocation](bugs/old-snapshot-lookup-blocked-revocation.md): A snapshot lookup of long ago made a revocation need `--force`
 - [one-client-for-each-host](bugs/one-client-for-each-host.md): A process was one client only for its first accesses
@@ -410,6 +415,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [oversized-lookup](bugs/oversized-lookup.md): Long export names aborted a gateway or all config replicas
 - [overwrite-counted-as-growth](bugs/overwrite-counted-as-growth.md): An overwrite counted as a copy's progress, and recovery entered the reserve
 - [overwrite-credit](bugs/overwrite-credit.md): Credit for overwrites was spent on new blocks
+- [ownership-check-misses-an-attached-session](bugs/ownership-check-misses-an-attached-session.md): The simulator does not expect an owner that has never written
 - [ownership-monitor-survived-a-rollback](bugs/ownership-monitor-survived-a-rollback.md): The ownership model's monitor remembered a write that a rollback had discarded
 - [page-joins-evicted-before-their-turn](bugs/page-joins-evicted-before-their-turn.md): Page joins that were evicted before their turn
 - [pause-at-resize](bugs/pause-at-resize.md): A domain paused at `volume resize --reconnect`
@@ -421,6 +427,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [probes-overload-a-slow-host](bugs/probes-overload-a-slow-host.md): Probes triple the traffic of a slow host
 - [process-left-a-paused-gateway](bugs/process-left-a-paused-gateway.md): A process that left a paused gateway stayed outdated
 - [proxy-close](bugs/proxy-close.md): An orderly close lifted the fence of a remote TLS client
+- [race-in-the-callers-name](bugs/race-in-the-callers-name.md): Threads of a drill raced for the caller's name
 - [races-in-tests](bugs/races-in-tests.md): Tests that failed now and then
 - [raised-hold-down](bugs/raised-hold-down.md): A raised hold-down was reported but ignored
 - [read-errors-in-recovery](bugs/read-errors-in-recovery.md): Recovery misjudged two read errors
@@ -523,6 +530,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [size-of-a-damaged-replica](bugs/size-of-a-damaged-replica.md): A damaged replica's size blocked its own replacement
 - [skipped-activation](bugs/skipped-activation.md): A head that was emptied for an epoch that never served
 - [skipped-replica-with-uncommitted-write](bugs/skipped-replica-with-uncommitted-write.md): A skipped replica lost its last acknowledged write without a report
+- [slot-check-ignores-the-size-of-session-tables](bugs/slot-check-ignores-the-size-of-session-tables.md): The simulator takes large session tables for a leaked slot
 - [slow-listing-of-an-unavailable-volume](bugs/slow-listing-of-an-unavailable-volume.md): `snapshot list` of an unavailable volume took 10 s
 - [slow-restart-of-a-store-that-looks-full](bugs/slow-restart-of-a-store-that-looks-full.md): A store that looked full took 24 s to restart
 - [slow-source](bugs/slow-source.md): A copy from saturated disks made almost no progress
@@ -580,6 +588,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [unheard-tail-stalled-writes](bugs/unheard-tail-stalled-writes.md): Writes waited for a tail that only the leader could not reach
 - [unidentified-client](bugs/unidentified-client.md): A lack of file descriptors lifted a fence
 - [unknown-attachment](bugs/unknown-attachment.md): `volume delete` removed a running machine's disk without `--force`
+- [unknown-name-after-a-resumed-creation](bugs/unknown-name-after-a-resumed-creation.md): A deposed leader denied a volume whose creation its successor had finished
 - [unknown-name-from-a-deposed-leader](bugs/unknown-name-from-a-deposed-leader.md): A deposed leader said that a new volume did not exist
 - [unknown-name-from-a-follower](bugs/unknown-name-from-a-follower.md): A cut-off config follower said that a volume did not exist
 - [unreachable-after-a-hung-disk](bugs/unreachable-after-a-hung-disk.md): A server stayed unreachable after its disk had recovered

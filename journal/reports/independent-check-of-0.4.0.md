@@ -1,6 +1,6 @@
 # The independent check of version 0.4.0
 
-One tester wrote a harness for the five promises, and another ran it on the final code. Both are models that wrote no product code.
+One tester wrote a harness for the five promises, and another ran it after the last fix of the nodes. Both are models that wrote no product code.
 The harness is not in the repository. It runs the unchanged program as separate processes, and includes a copy of the [audit](../../tests/audit/README.md).
 
 ## What it records and checks
@@ -24,7 +24,7 @@ All used tmpfs and six shared cores of one AMD EPYC virtual machine, whose load 
 | Commit | Seeds from | Faults | Requests | Result |
 |---|---|---|---|---|
 | `7c1e1691` | 23367 | 454 | 342,257 | All 11 jobs pass |
-| `94023030`, the final code | 24008 | 447 | 326,713 | All 11 jobs pass |
+| `94023030` | 24008 | 447 | 326,713 | All 11 jobs pass |
 
 | Promise | Verdict on both runs |
 |---|---|

@@ -93,6 +93,7 @@ The tests show that a fault occurs. The figures in the rows come from other runs
 | The name of each deleted volume | `RecordsOfDeletedNamesAreNeverErased` |
 | `volume import` refuses | `test_increment_whose_base_has_only_written_zeroes_is_imported`, `test_rebased_increment_of_version_0_3_0_is_imported` |
 | Flattening steps | `KnownIssueStepThatAPausedGatewayHasReceivedRunsAfterAPauseOfRecovery` |
+| If two of a volume's servers start on blank disks; In the first second of an overload | None: single seeds, whose causes are only likely |
 | A config leader that was elected | `test_gateway_without_clients_is_not_critical_after_an_election` |
 
 The two finds of the full zone, [probes](../bugs/probes-overload-a-slow-host.md) and [a late crash](../bugs/late-crash-ends-an-exclusion.md), name their tests in their entries.
